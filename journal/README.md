@@ -1047,6 +1047,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [971. A port that leads to the hub](decisions/971-a-port-that-leads-to-the-hub.md)
 - [972. One address, and clients that notice a loss of power](decisions/972-one-address.md)
 - [1140. The last known wrong answers](decisions/1140-values-without-their-types.md)
+- [1141. The outcome of a transaction whose client was shown its identifier](decisions/1141-the-outcome-of-a-shown-transaction.md)
 - [973. Moving in while the source runs](decisions/973-moving-in-while-it-runs.md)
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)

@@ -35,4 +35,4 @@ All of this was on one machine. JDBC cannot probe a peer, so its timeout also en
 
 A final answer needs a durable record of each identifier's commit, and a way for the asker to bar a commit that has yet to land. A row for each would do both: the commit inserts it, the asker inserts "aborted" if it
 finds neither that nor a live session, and the later one conflicts. But every payment whose trigger calls `txid_current()` would then write one more row at a rising key, the rows need a horizon that commits check, and
-transactions that write nothing must be "committed" too. Nothing of that has been built. Until then, a client learns the outcome by sending the payment again with the same key.
+transactions that write nothing must be "committed" too. Nothing of that has been built. [Decision 1141](1141-the-outcome-of-a-shown-transaction.md) has since built it.

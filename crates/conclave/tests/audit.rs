@@ -43,6 +43,17 @@ fn every_promise_holds_through_one_fault_of_each_kind() {
 }
 
 #[test]
+fn the_status_of_a_transaction_is_final_and_true() {
+    use Fault::{DrainHub, KillDuringRecovery, KillEverything, KillHub, Mute, PauseControl, Split};
+    let faults = [KillHub, PauseControl, Mute, Split, KillDuringRecovery, KillEverything, DrainHub];
+    let mut round = Round::new(&faults);
+    round.load.asks_outcomes = true;
+    let verdict = run(&round);
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
 fn every_promise_holds_on_several_homes() {
     let faults =
         [Fault::KillHome, Fault::BackUp, Fault::PauseHome, Fault::DrainHome, Fault::KillSeveral];

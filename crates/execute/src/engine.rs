@@ -179,6 +179,7 @@ struct Shared {
     retry_counts: RetryCounts,
     statistics: Statistics,
     feed: crate::feed::Feed,
+    outcomes: crate::outcomes::Outcomes,
     /// The threads on which the workers of long queries may compute: half of all.
     worker_threads: Semaphore,
 }
@@ -199,6 +200,7 @@ impl Engine {
                 retry_counts: RetryCounts::default(),
                 statistics: Statistics::new(runtime.wall_clock()),
                 feed: Default::default(),
+                outcomes: Default::default(),
                 locks: Locks::start(router.database()),
                 worker_threads: Semaphore::new(worker_threads(&runtime)),
                 sequences: Sequences::start(router.database()),
@@ -231,6 +233,10 @@ impl Engine {
 
     pub fn locks(&self) -> &Locks {
         &self.0.locks
+    }
+
+    pub(crate) fn outcomes(&self) -> &crate::outcomes::Outcomes {
+        &self.0.outcomes
     }
 
     pub(crate) fn feed(&self) -> &crate::feed::Feed {

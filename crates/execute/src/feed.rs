@@ -109,6 +109,9 @@ pub(crate) async fn call(
             };
             Ok(keep_transaction_id(executor.work, id))
         }
+        FeedFunction::TransactionStatus => {
+            Box::pin(executor.transaction_status(&arguments[0])).await
+        }
         FeedFunction::CurrentLsn => {
             executor.identity()?;
             executor.work.transaction.confirm_midway().await?;

@@ -64,6 +64,7 @@
 //!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
 //!     must choose the same (`replay::signal`).
 //!   - *A reset of the statistics* is left out of a replay, and otherwise harms nothing if it is repeated (`statistics`).
+//!   - *A transaction's status* is repeated in a replay. Asking only ends a transaction that its session has left (`outcomes`).
 //!   - *A slot* is made, advanced or dropped once, and later runs are given the same result (`feed`).
 //!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
@@ -96,6 +97,7 @@ mod loader;
 pub mod locks;
 pub mod lowered;
 pub mod notify;
+pub mod outcomes;
 pub mod query;
 pub mod replay;
 pub mod retry;

@@ -39,11 +39,11 @@ pub(crate) struct Selection {
 impl Selection {
     pub fn new(
         FeedOptions { catalog, publications, .. }: &FeedOptions,
-        masters: Option<TreeId>,
+        system_trees: Vec<TreeId>,
     ) -> Self {
         let mut selection = Self::default();
         let sequences = catalog.sequences().map(|it| it.tree);
-        let all = catalog.tables().flat_map(|it| it.trees()).chain(sequences).chain(masters);
+        let all = catalog.tables().flat_map(|it| it.trees()).chain(sequences).chain(system_trees);
         selection.owners.extend(all.chain(TreeId::FIXED).map(|tree| (tree, None)));
         for table in catalog.tables() {
             selection.owners.insert(table.storage_id(), Some(table.oid));

@@ -118,7 +118,7 @@ pub(crate) async fn start(
     let stored =
         Stored { progress, relations: feed.relations_of(name).await?, since: runtime.now() };
     require_known_names(&options, &stored.relations)?;
-    let selection = Selection::new(&options, feed.masters_tree().await?);
+    let selection = Selection::new(&options, feed.system_trees().await?);
     let ((chunks, mut receiver), (end, ended)) = (mpsc::channel(CHUNKS_AHEAD), oneshot::channel());
     let confirmed = Watched::new(progress.confirmed);
     let sender = Arc::new(Sender {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use conclave_plan::catalog::Oid;
 use conclave_plan::replication::Relation;
-use conclave_plan::stop::{Flow, Stop, error};
+use conclave_plan::stop::{Flow, error};
 use conclave_transaction::{Cursor, Direction, Intent, Transaction, TreeId};
 use conclave_types::{Member, codec};
 use conclave_value::{Lsn, Result};
@@ -99,35 +99,23 @@ impl Feed {
         &self,
         attempt: impl for<'t> Fn(&'t mut Transaction) -> BoxFuture<'t, Flow<T>>,
     ) -> Result<T> {
-        let mut transaction = self.database.begin_for_system();
-        let run = async {
-            loop {
-                // An error too may rest on reads that do not stand.
-                let outcome = match attempt(&mut transaction).await {
-                    outcome @ (Ok(_) | Err(Stop::Error(_))) => {
-                        transaction.commit().await.map_err(Stop::from).and(outcome)
-                    }
-                    outcome => outcome,
-                };
-                match outcome {
-                    Err(stop) if stop.is_conflict() => transaction.restart().await?,
-                    outcome => return outcome,
-                }
-            }
-        };
-        run.await.map_err(Stop::into_error)
+        conclave_plan::replication::transact(&self.database, attempt).await
     }
 
     pub(crate) async fn all_slots(&self) -> Result<Vec<(String, Slot)>> {
         self.transact(|transaction| Box::pin(scan(transaction))).await
     }
 
-    /// The tree in which the cluster keeps the masters of its locks.
-    pub(crate) async fn masters_tree(&self) -> Result<Option<TreeId>> {
+    /// Those in which the cluster keeps the masters of its locks, and the outcomes of transactions.
+    pub(crate) async fn system_trees(&self) -> Result<Vec<TreeId>> {
         self.transact(|transaction| {
             Box::pin(async move {
-                let row = transaction.get(TreeId::ROOT, conclave_masters::TREE_KEY, Intent::Read);
-                Ok(row.await?.and_then(|it| codec::decode(it).ok()))
+                let mut trees = Vec::new();
+                for key in [conclave_masters::TREE_KEY, conclave_plan::replication::OUTCOMES_KEY] {
+                    let row = transaction.get(TreeId::ROOT, key, Intent::Read).await?;
+                    trees.extend(row.and_then(|it| codec::decode::<TreeId>(it).ok()));
+                }
+                Ok(trees)
             })
         })
         .await

@@ -7,6 +7,7 @@ use conclave_execute::change::Changer;
 use conclave_execute::define::Definer;
 use conclave_execute::executor::Executor;
 use conclave_execute::lifetimes::Attempt;
+use conclave_execute::replay::tape::Showing;
 use conclave_execute::routine::Continuation;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::{Mark, Work};
@@ -516,6 +517,8 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
         let description = description_of(fields, executor);
         executor.work.answers.put(&description)?;
     }
+    let shows_identifier =
+        plan.shows_identifier && executor.work.transaction.level() >= Level::V0_6;
     match run.limit.filter(|_| plan.fields.is_some() && !matches!(plan.body, Body::CopyOut(..))) {
         Some((portal, limit)) => {
             let own = plan_of_portal(statement, plan, executor)?;
@@ -527,7 +530,7 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
                 &run.formats,
                 limit,
             ))
-            .await
+            .await?
         }
         None => {
             let outcome = Responder::new(executor).answer(plan, arguments, &run.formats).await?;
@@ -535,9 +538,12 @@ async fn run_planned(run: &mut Execute, executor: &mut Executor<'_>) -> Flow<()>
             let Attempt { effects, statement, .. } = &mut executor.work.attempt;
             let statement = if run.is_overtaken { 0 } else { *statement };
             run.portal.inspect(|&portal| effects.finished_portals.add(portal, outcome, statement));
-            Ok(())
         }
     }
+    if shows_identifier {
+        executor.work.tape.draws.note_showing(Showing::Shown);
+    }
+    Ok(())
 }
 
 /// For a simple query, the only kind that a hub describes. Below level 6 its origin may be of release 0.5.

@@ -557,6 +557,7 @@ impl Session {
         };
         script.extend(steps, closes);
         script.work.request.arrived = arrived;
+        self.identity.activity.note_transaction(Some(script.work.context.now));
         let now = engine.runtime().now();
         let began = self.chaining.waiting_since.take().unwrap_or(now);
         script.start_timeout(began, now);
@@ -634,6 +635,7 @@ impl Session {
         ending: Ending,
         client: &mut dyn Client,
     ) -> bool {
+        self.identity.activity.note_transaction(None);
         work.deliver(client, false);
         let has_committed = ending == Ending::Committed;
         if has_committed && work.attempt.catalog.is_private {

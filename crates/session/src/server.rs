@@ -9,7 +9,7 @@ use conclave_runtime::Runtime;
 
 use crate::forward::HubWorker;
 use crate::remote::HostedSessions;
-use crate::sweeper::{keep_vintages, sweep_temporary_schemas};
+use crate::sweeper::{expire_outcomes, keep_vintages, sweep_temporary_schemas};
 
 /// Only tasks keep it, so it ends with the incarnation.
 pub(super) struct Server {
@@ -30,6 +30,7 @@ pub fn start(runtime: Runtime, router: Router, settings: Settings) -> Engine {
     if engine.database().membership().upgraded_from().is_some() {
         runtime.spawn(keep_vintages(runtime.clone(), engine.downgrade()));
     }
+    runtime.spawn(expire_outcomes(runtime.clone(), engine.downgrade()));
     runtime.spawn(server.clone().expire_hosted_sessions(runtime.clone()));
     engine.router().start_workers(move || HubWorker::new(server.clone()));
     engine

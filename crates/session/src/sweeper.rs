@@ -1,5 +1,5 @@
 //! Drops the temporary schemas whose sessions have ended, here or with their instances; and what the bulk transactions of
-//! dead instances have announced. After an upgrade it also stores the vintages of routines.
+//! dead instances have announced. It lets the outcomes of transactions expire. After an upgrade it also stores the vintages of routines.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,9 @@ use futures::future::BoxFuture;
 use crate::Session;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+const OUTCOMES_INTERVAL: Duration = Duration::from_secs(60);
+/// Longer than a weekend.
+const OUTCOMES_KEPT: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// Runs for as long as `engine` lives. What fails is tried again in the next round.
 pub(crate) async fn sweep_temporary_schemas(
@@ -44,6 +47,21 @@ pub(crate) async fn sweep_temporary_schemas(
             });
         for name in Vec::from_iter(abandoned) {
             drop_schema(&engine, name).await;
+        }
+    }
+}
+
+/// Runs for as long as `engine` lives. Only the control node does the work.
+pub(crate) async fn expire_outcomes(runtime: conclave_runtime::Runtime, engine: WeakEngine) {
+    loop {
+        runtime.sleep(OUTCOMES_INTERVAL).await;
+        let Some(engine) = engine.upgrade() else { return };
+        let database = engine.database();
+        if database.is_primary() && database.membership().view().control == database.me() {
+            let limit = crate::present(&engine) - OUTCOMES_KEPT.as_micros() as i64;
+            if let Err(error) = conclave_execute::outcomes::expire(&engine, limit).await {
+                tracing::debug!(%error, "the expiry of transactions' outcomes was put off");
+            }
         }
     }
 }

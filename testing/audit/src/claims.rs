@@ -31,6 +31,7 @@ claims! {
     Once: "A transaction takes effect at most once, and entirely or not at all",
     NoEffect: "Every error but 08007 means that the transaction had no effect",
     Settled: "A payment of unknown outcome that is absent after the recovery stays absent",
+    Outcome: "`pg_xact_status` comes to say whether a shown transaction took effect, and stays with that",
     Fresh: "A transaction sees all that were acknowledged before it began (promises 2 and 5)",
     Serializable: "All answers fit one order that respects real time, with no write skew",
     NoPhantoms: "A range, read by key or by index, does not change under its reader",

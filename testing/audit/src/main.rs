@@ -103,6 +103,9 @@ struct LoadArguments {
     /// Also run large jobs, triggers and advisory locks
     #[arg(long)]
     back_office: bool,
+    /// Also ask pg_xact_status what has become of transactions
+    #[arg(long)]
+    asks_outcomes: bool,
     /// Load so many payments first. Each takes about 80 bytes of the disks, and 1 KB of this program's memory
     #[arg(long, default_value_t = 0)]
     history: u64,
@@ -113,12 +116,13 @@ struct LoadArguments {
 
 impl From<LoadArguments> for Load {
     fn from(arguments: LoadArguments) -> Self {
-        let LoadArguments { clients, thinking, back_office, history, trades } = arguments;
+        let LoadArguments { clients, thinking, back_office, asks_outcomes, history, trades } =
+            arguments;
         let trades = match trades {
             Some(trades) if trades.is_empty() => Trade::value_variants(),
             trades => trades.unwrap_or_default().leak(),
         };
-        Self { clients, thinking, back_office, history, trades, ..Self::default() }
+        Self { clients, thinking, back_office, asks_outcomes, history, trades, ..Self::default() }
     }
 }
 

@@ -640,6 +640,39 @@ fn a_types_name_is_a_cast_only_where_postgresql_has_such_a_function() {
 }
 
 #[test]
+fn the_status_of_a_transaction_is_postgresqls() {
+    let mut comparison = Comparison::start();
+    comparison.statement("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (0)");
+    let endings = ["COMMIT", "ROLLBACK", "SELECT 1 / 0", "INSERT INTO t VALUES (0); COMMIT"];
+    let openings = [
+        "BEGIN; SELECT pg_current_xact_id()",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT txid_current()::text; TABLE t",
+        "BEGIN; UPDATE t SET n = n RETURNING txid_current()",
+        "BEGIN; SAVEPOINT s; SELECT txid_current(); ROLLBACK TO s; RELEASE s; UPDATE t SET n = n",
+    ];
+    for (opening, ending) in openings.iter().flat_map(|it| endings.map(|ending| (it, ending))) {
+        comparison.exactly(&format!("{opening}; {ending}"), |peer| {
+            let shown = peer.query(opening);
+            let id = shown.lines.iter().find_map(|it| it.strip_prefix("row '")?.strip_suffix('\''));
+            let id = id.expect("it is shown");
+            let asking = format!("SELECT pg_xact_status('{id}'), txid_status({id})");
+            let mut all = peer.query(&asking);
+            for sql in [ending, "ROLLBACK", &asking] {
+                all.lines.extend(peer.query(sql).lines);
+            }
+            all
+        });
+    }
+    comparison.statement("SELECT pg_xact_status(NULL), txid_status(NULL)");
+    comparison.statement("SELECT txid_status(txid_current() + 1000000000)");
+    comparison.statement("SELECT pg_xact_status(pg_current_xact_id())");
+    comparison.exactly("its parameter", |peer| {
+        let text = "SELECT pg_xact_status($1), txid_status($2)";
+        peer.exchange(&[parse("", text, &[]), message(b'D', b"S\0"), sync()])
+    });
+}
+
+#[test]
 fn a_null_record_is_no_next_row() {
     compare(
         "CREATE TYPE pair AS (a int, b int)

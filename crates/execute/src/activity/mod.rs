@@ -29,7 +29,9 @@ pub use self::survey::{
     Signal, all_locks, announce_offence, blocking_pids, rest_of, send_signal, serve, survey,
     waiter_for,
 };
-pub(crate) use self::survey::{all_counts, give_notice, reset_counts, withdraw_notice};
+pub(crate) use self::survey::{
+    all_counts, give_notice, is_in_transaction, reset_counts, withdraw_notice,
+};
 use crate::deadline::Deadline;
 use crate::locks::blockade::Allowance;
 use crate::locks::readers::Readers;
@@ -138,6 +140,8 @@ struct State {
     /// Counts its waits.
     waits: u64,
     table_lock: Option<u64>,
+    /// The `now()` of its transaction, unless that has come whole in a chain.
+    transaction: Option<i64>,
     connected_at: Instant,
     transaction_at: Instant,
     statement_at: Instant,
@@ -196,6 +200,10 @@ impl Activity {
     pub fn end(&self, status: TransactionStatus, now: Instant) {
         let state = &mut *self.state.lock();
         (state.is_running, state.status, state.changed_at) = (false, status, now);
+    }
+
+    pub fn note_transaction(&self, now: Option<i64>) {
+        self.state.lock().transaction = now;
     }
 
     pub fn note_feeding(&self, is_feeding: bool) {

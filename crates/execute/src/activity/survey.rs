@@ -69,6 +69,8 @@ enum Question {
     ResetCounts,
     /// A client's cancel request, with its secret.
     Cancel(Pid, u32),
+    /// Whether the session is in the transaction with this `now()`.
+    IsInTransaction(Pid, i64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +132,11 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         target.inspect(|it| it.canceller.cancel());
         return Answer::Noted;
     }
+    if let Question::IsInTransaction(pid, began) = *question {
+        let is_in_it = |it: Arc<super::Activity>| it.state.lock().transaction == Some(began);
+        let is_in_it = engine.sessions().find(pid).is_some_and(is_in_it);
+        return if is_in_it { Answer::Noted } else { Answer::NoSuchSession };
+    }
     if let Question::Locks = question {
         return Answer::Locks(engine.locks().list());
     }
@@ -167,6 +174,15 @@ impl Engine {
             _ = self.runtime().timeout(PATIENCE, ask_member(self, member, &question)).await;
         }
     }
+}
+
+/// For a silent instance it waits until that is evicted.
+pub(crate) async fn is_in_transaction(engine: &Engine, pid: Pid, began: i64) -> bool {
+    let (view, question) =
+        (engine.database().membership().view(), Question::IsInTransaction(pid, began));
+    let members = view.members.iter().filter(|it| pid.is_of(it.node));
+    let answers = join_all(members.map(|&it| ask_member(engine, it, &question))).await;
+    answers.iter().any(|it| matches!(it, Some(Answer::Noted)))
 }
 
 /// Sessions ask the members one at a time, so that no crowd can fill the links or the memory with the answers.

@@ -268,6 +268,15 @@ fn visible_parts(role: &Role) -> impl PartialEq {
     (oid, name, can_log_in, is_superuser, connection_limit, can_replicate)
 }
 
+/// What an ordinary transaction would write itself, just before its commit.
+async fn write_system_rows(executor: &mut Executor<'_>, transaction: &mut Transaction) -> Flow<()> {
+    crate::notify::adopt(executor, transaction).await?;
+    match executor.work.shown_identifier() {
+        Some(shown) => crate::outcomes::record_commit(executor.engine, transaction, shown).await,
+        None => Ok(()),
+    }
+}
+
 impl Settled {
     pub async fn commit(self, executor: &mut Executor<'_>) -> Flow<()> {
         let mut transaction = executor.engine.database().begin();
@@ -363,7 +372,7 @@ impl Settled {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         note_names(transaction, &locked_out, &self.let_in, catalog.version).await?;
-        Box::pin(crate::notify::adopt(executor, transaction)).await?;
+        Box::pin(write_system_rows(executor, transaction)).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_ingested_runs();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
         Ok(transaction.commit().await.map(|()| true)?)

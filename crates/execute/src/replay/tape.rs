@@ -89,9 +89,19 @@ pub enum Source {
     /// Whether an advisory lock was taken.
     Lock(LockRequest, [Option<i64>; 2]),
     /// The transaction's own, from level 6 on. No run moves along its track, and none forgets it.
+    /// Its step is a [`Showing`].
     Identifier,
     /// When later requests came, from level 6 on. Each series is a time, and as its step the first statement that asked for it.
     Arrival,
+}
+
+/// Whether a transaction's client has been shown its identifier (`outcomes`).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Showing {
+    No = 0,
+    Shown = 1,
+    /// And it has a row.
+    Stored = 2,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -329,6 +339,21 @@ impl Draws {
 
     pub fn identifier(&self) -> Option<i64> {
         Some(self.tracks.iter().find(|it| it.source == Source::Identifier)?.series.first()?.first)
+    }
+
+    pub(crate) fn showing(&self) -> Showing {
+        let track = self.tracks.iter().find(|it| it.source == Source::Identifier);
+        match track.and_then(|it| it.series.first()).map_or(0, |it| it.step) {
+            0 => Showing::No,
+            1 => Showing::Shown,
+            _ => Showing::Stored,
+        }
+    }
+
+    /// It never goes back.
+    pub fn note_showing(&mut self, showing: Showing) {
+        let tracks = self.tracks.iter_mut().filter(|it| it.source == Source::Identifier);
+        tracks.flat_map(|it| &mut it.series).for_each(|it| it.step = it.step.max(showing as i64));
     }
 
     pub(crate) fn keep_identifier(&mut self, first: i64) {

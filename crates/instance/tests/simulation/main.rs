@@ -52,6 +52,7 @@ mod migrations;
 mod minorities;
 mod office;
 mod one_bad_disk;
+mod outcomes;
 mod paths;
 mod pegs;
 mod pipelines;

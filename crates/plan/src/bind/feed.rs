@@ -4,7 +4,7 @@ use conclave_value::{Result, Type, choose_overload};
 
 use super::Binder;
 use super::call::Called;
-use crate::plan::{Builtin, Expression, ListSource, Task};
+use crate::plan::{Builtin, Expression, ListSource, Operation, Task};
 use crate::replication::FeedFunction;
 use crate::stop::unsupported;
 
@@ -15,6 +15,7 @@ impl FeedFunction {
                 Self::CurrentLsn
             }
             "pg_current_xact_id" | "txid_current" => Self::TransactionId,
+            "pg_xact_status" | "txid_status" => Self::TransactionStatus,
             "pg_create_logical_replication_slot" => Self::CreateSlot,
             "pg_drop_replication_slot" => Self::DropSlot,
             "pg_replication_slot_advance" => Self::AdvanceSlot,
@@ -23,18 +24,32 @@ impl FeedFunction {
     }
 }
 
+/// Whether a result is made from the transaction's identifier, and not just by a routine that is given that.
+pub(super) fn shows_identifier(result: &Expression) -> bool {
+    match &result.operation {
+        Operation::Task(task) => {
+            matches!(**task, Task::Builtin(Builtin::Feed(FeedFunction::TransactionId)))
+                || result
+                    .as_subquery()
+                    .is_some_and(|it| it.query.outputs.iter().any(shows_identifier))
+        }
+        _ => result.operands.iter().any(shows_identifier),
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn feed_function(
         &mut self,
         name: &str,
         function: FeedFunction,
-        arguments: Vec<Expression>,
+        mut arguments: Vec<Expression>,
     ) -> Result<Called> {
         use Type::{Array, Int8, Lsn, Name, Record, Void};
         // With the second column of those that give a row.
         let (parameters, result, column): (&[_], _, _) = match function {
             FeedFunction::CurrentLsn => (&[], Lsn, None),
             FeedFunction::TransactionId => (&[], Int8, None),
+            FeedFunction::TransactionStatus => (&[Int8], Type::Text, None),
             FeedFunction::CreateSlot => (&[Name, Name], Array(&Record), Some("lsn")),
             FeedFunction::DropSlot => (&[Name], Void, None),
             FeedFunction::AdvanceSlot => (&[Name, Lsn], Array(&Record), Some("end_lsn")),
@@ -43,6 +58,10 @@ impl Binder<'_> {
             .is_err()
         {
             unsupported!("this form of the function {name}");
+        }
+        if name == "pg_xact_status" && arguments[0].base() == Type::Unknown {
+            let base = self.as_stored(Type::Xid8);
+            arguments = self.convert_all(arguments, &[base])?;
         }
         let arguments = self.convert_all(arguments, parameters)?;
         let value = self.task(Task::Builtin(Builtin::Feed(function)), arguments, result);

@@ -352,6 +352,11 @@ impl<'a> Binder<'a> {
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
         plan.locked = self.locked;
+        plan.shows_identifier = match &plan.body {
+            Body::Query(query) => query.outputs.iter().any(feed::shows_identifier),
+            Body::Modify(modify) => modify.returning.iter().any(feed::shows_identifier),
+            _ => false,
+        };
         let results = plan.fields.iter().flatten().map(|it| it.declared.base);
         plan.is_typed_anew =
             results.chain(self.parameters.iter().copied()).any(Type::is_of_level_6);

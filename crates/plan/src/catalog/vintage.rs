@@ -36,7 +36,8 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
         pg_get_publication_tables pg_get_replica_identity_index pg_last_wal_receive_lsn pg_last_wal_replay_lsn \
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
     const AT_6: &str = "current_query get_bit set_bit pg_get_keywords pg_stat_statements_reset regexp_count regexp_like regexp_match \
-        regexp_matches regexp_split_to_array regexp_split_to_table regexp_substr similar_to_escape statement_timestamp";
+        regexp_matches regexp_split_to_array regexp_split_to_table regexp_substr similar_to_escape statement_timestamp \
+        pg_xact_status txid_status";
     let is_at_4 = match name {
         "row like" => return Some(Level::V0_5),
         _ if AT_6.split_ascii_whitespace().any(|it| it == name) => return Some(Level::V0_6),

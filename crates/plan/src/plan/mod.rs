@@ -94,6 +94,8 @@ pub struct Plan {
     pub(crate) is_local: bool,
     /// A parameter or a result is an `xid8`, which release 0.5 takes for a `bigint`.
     pub(crate) is_typed_anew: bool,
+    /// Its results call for the transaction's identifier. A client that is shown that may ask for the outcome.
+    pub shows_identifier: bool,
     pub slot_count: usize,
     pub uses: Uses,
     /// A guess.
@@ -341,6 +343,7 @@ impl Plan {
             locked: Vec::new(),
             is_local: false,
             is_typed_anew: false,
+            shows_identifier: false,
             slot_count: 0,
             uses: Uses::default(),
             memory_bytes: 0,

@@ -4,6 +4,7 @@ mod record;
 
 use conclave_runtime::Watched;
 use conclave_transaction::ExportedSnapshot;
+use conclave_transaction::{Database, Transaction};
 use conclave_value::keywords::quote_identifier;
 use conclave_value::{Context, Lsn, Result, SqlError};
 use futures::future::BoxFuture;
@@ -11,6 +12,7 @@ use futures::stream::BoxStream;
 
 pub use self::record::{Action, Attribute, Record, Relation, SerialPlace};
 use crate::protocol::User;
+use crate::stop::{Flow, Stop};
 use crate::stop::{error, unsupported};
 
 /// The only output plugin.
@@ -148,6 +150,33 @@ impl Transmission {
     }
 }
 
+/// The row of the root tree that names the tree of transactions' outcomes.
+pub const OUTCOMES_KEY: &[u8] = &[13, 0, b'o'];
+
+/// Runs and commits a transaction of the system's own, as often as it conflicts.
+pub async fn transact<T>(
+    database: &Database,
+    attempt: impl for<'t> Fn(&'t mut Transaction) -> BoxFuture<'t, Flow<T>>,
+) -> Result<T> {
+    let mut transaction = database.begin_for_system();
+    let run = async {
+        loop {
+            // An error too may rest on reads that do not stand.
+            let outcome = match attempt(&mut transaction).await {
+                outcome @ (Ok(_) | Err(Stop::Error(_))) => {
+                    transaction.commit().await.map_err(Stop::from).and(outcome)
+                }
+                outcome => outcome,
+            };
+            match outcome {
+                Err(stop) if stop.is_conflict() => transaction.restart().await?,
+                outcome => return outcome,
+            }
+        }
+    };
+    run.await.map_err(Stop::into_error)
+}
+
 /// The functions that concern the feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub enum FeedFunction {
@@ -156,4 +185,5 @@ pub enum FeedFunction {
     CreateSlot,
     DropSlot,
     AdvanceSlot,
+    TransactionStatus,
 }

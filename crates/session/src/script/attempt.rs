@@ -108,21 +108,20 @@ impl Script {
         executor.locking().secure_locks(stays, ending == Ending::Committed).await?;
         vouch_for_answers(&mut executor, stays, bulk_began).await?;
         // An error, and the rows that precede it or a rollback, are answers too.
-        if matches!(ending, Ending::Stays | Ending::Committed)
-            || self.steps[self.first..].iter().any(|it| !it.is_framing() && !it.is_way_out())
-        {
-            executor.work.keep_promise(engine, stays).await?;
-        }
-        if ending == Ending::Committed && executor.has_effects_to_commit() {
-            Box::pin(executor.commit_effects()).await?;
-        }
+        let has_answers = matches!(ending, Ending::Stays | Ending::Committed)
+            || self.steps[self.first..].iter().any(|it| !it.is_framing() && !it.is_way_out());
+        let owes_outcome = prepare_ending(&mut executor, ending, has_answers).await?;
         if ending == Ending::Committed && executor.work.is_bulk_transaction_with_changes() {
             let commit = commit_bulk_transaction(&mut executor, &mut self.phase);
             return Box::pin(commit).await.map(|()| (ending, failed));
         }
         let deadline = executor.deadline;
         drop(executor);
-        self.conclude_under_locks(engine, origin, ending, deadline).await.map(|()| (ending, failed))
+        self.conclude_under_locks(engine, origin, ending, deadline).await?;
+        if owes_outcome {
+            Box::pin(self.work.store_outcome(engine, true)).await?;
+        }
+        Ok((ending, failed))
     }
 
     /// Concludes, after waiting for whoever holds a lock that is only noted. The last statement may last until `deadline`.
@@ -204,6 +203,26 @@ impl Script {
     fn begin_commit(&mut self) {
         assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
         self.phase = Phase::InDoubt;
+    }
+}
+
+/// Returns whether the transaction's outcome must be stored once it has been concluded.
+#[inline]
+async fn prepare_ending(
+    executor: &mut Executor<'_>,
+    ending: Ending,
+    has_answers: bool,
+) -> Flow<bool> {
+    let (stays, commits) = (ending == Ending::Stays, ending == Ending::Committed);
+    if has_answers {
+        executor.work.keep_promise(executor.engine, stays).await?;
+    }
+    if commits && executor.has_effects_to_commit() {
+        Box::pin(executor.commit_effects()).await?;
+    }
+    match executor.work.shown_identifier().filter(|_| stays || commits) {
+        Some(shown) => Box::pin(executor.prepare_outcome(shown, commits)).await,
+        None => Ok(false),
     }
 }
 

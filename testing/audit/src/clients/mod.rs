@@ -12,6 +12,7 @@ mod lists;
 mod locks;
 mod loiterers;
 mod office;
+mod outcomes;
 mod past;
 mod rivals;
 mod tables;
@@ -64,6 +65,8 @@ pub struct Load {
     pub changes_schema: bool,
     /// Adds large jobs, triggers and advisory locks, and payments that wait before they commit.
     pub back_office: bool,
+    /// Adds clients that ask `pg_xact_status`. The cluster must be finalized, and stay the primary.
+    pub asks_outcomes: bool,
     /// Most payments stay within one of several ranges of accounts and banks.
     pub has_tenants: bool,
     /// So many payments are in the ledger at the start.
@@ -84,6 +87,7 @@ impl Default for Load {
             patience: Duration::from_secs(45),
             changes_schema: true,
             back_office: false,
+            asks_outcomes: false,
             has_tenants: false,
             history: 0,
             trades: &[],
@@ -363,6 +367,9 @@ impl Crowd {
             }
             roles.extend([client(), client()].map(|it| history::revisit(it).boxed()));
             roles.extend([client(), client()].map(|it| rivals::compete(it).boxed()));
+            if self.load.asks_outcomes {
+                roles.extend([client(), client()].map(|it| outcomes::inquire(it).boxed()));
+            }
             roles.push(gateways::pay(client()).boxed());
             roles.push(gateways::pipeline(client()).boxed());
             roles.push(lists::shift_schema(client()).boxed());

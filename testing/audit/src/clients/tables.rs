@@ -50,6 +50,9 @@ pub async fn create(client: &mut Client) -> Result<()> {
     insert(client, "audit_texts", texts).await?;
     client.chore(conclave_rivals::tabs::SCHEMA.into()).await.context("cannot make the tabs")?;
     client.chore(conclave_rivals::SCHEMA.into()).await.context("cannot make the rivals' tables")?;
+    if client.crowd.load.asks_outcomes {
+        client.chore(super::outcomes::SCHEMA.into()).await.context("cannot make the inquiries")?;
+    }
     trades::create(client).await
 }
 

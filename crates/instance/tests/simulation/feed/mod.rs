@@ -2,7 +2,7 @@
 
 mod changes;
 mod copies;
-mod histories;
+pub mod histories;
 mod large_work;
 mod order;
 mod paths;

@@ -338,7 +338,7 @@ fn identifiers_of_transactions_rise_whatever_the_clocks_say() {
         assert!(ids.is_sorted_by(|a, b| a < b), "they do not rise: {ids:?}");
         run(&cluster, 2, "CALL twice()").await;
         // Nothing tells which of them are still open.
-        for call in ["pg_current_snapshot()", "txid_current_snapshot()", "txid_status(1)"] {
+        for call in ["pg_current_snapshot()", "txid_current_snapshot()"] {
             let reply =
                 ask(&mut connect(&cluster, 1).await.unwrap(), &format!("SELECT {call}")).await;
             assert_eq!(code(&reply), Some("0A000"), "{call}");
