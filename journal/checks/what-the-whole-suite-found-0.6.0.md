@@ -10,12 +10,24 @@ Each change had passed the tests of its own area. Together they failed these. No
 | `…only_constant_locking_gathers_the_tenants` | The keeper of the locks had a third of the work, so constant locking showed as about 0.43 of all transactions, too near the threshold of 0.4. | The threshold is 0.35. |
 | `neither_writers_nor_other_migrations…`, seed 11 | Not traced. | [901](../decisions/901-locks-follow-their-sole-user.md) was taken back. |
 
-**Still open.** In seeds 24 to 399 of that last test, a whole writer gets 40001 in three: 202, 229 and 374. At 2ce8a417 none did, so one of the changes since has caused it. It was not traced.
+**A whole writer got 40001** in seeds 202, 229 and 374 of that last test, and in none of 376 at 2ce8a417. The cause came with 78cae539. A transaction that seems cold is told to stop, with a conflict, before it fetches a hot leaf.
+That order outlasted the run for which it was given. One that was routed anew for another cause, and was then declined for its old plans, fetched leaves while it was being routed, where no attempt follows a conflict.
+The order now ends with the run, and routing asserts that. The three seeds are in the test, and `WatchForHotLeavesOutlastsRun` trips the assertion whether or not a leaf is then fetched.
 
-**Tests that were changed.** None of these, and none of the remedies above, has had a second reader.
+**Tests that were changed.**
 
 - `holders_never_oppose_and_nobody_is_left_waiting` now ends all intents before it drains the table, as the service does after half a second. The table no longer fails anybody for a cycle through one.
 - `every_setting_works…` has an entry for `defer_inserts`. The properties of values draw only binary digits for a bit string. A sequence's unit tests no longer use the root tree, which now means the identifiers.
+
+**A second reader's verdict,** by reading. It leaves out the remedies for the ring's registers and for seed 11.
+
+| | verdict |
+|---|---|
+| An open reader's identifier | Sound. Every answer of an open transaction proves its membership, and the draw rests on no row. |
+| No stop at a hot leaf after a draw | Sound, since only speed rests on the stop. Such a transaction takes the leaf once, and its plan still learns the tree. A conflict can still have it draw anew, which is a gap that the manual allows. |
+| The threshold of 0.35 | Safe, but it mends the case and not the kind. The keeper's own work never counts as locking, so constant locking shows as about two thirds of the others' share. With a keeper that has half of the work, as on two homes, that is 0.33, and the tenants may stay divided. The share should be taken of the other homes' work alone. |
+| `holders_never_oppose…` | As strict for real locks: only holders of nothing but an intent are removed, exclusion is checked after each, and the table must still drain. That the service does end intents is now left to the session's simulation. |
+| `defer_inserts`, bit strings, the sequence's tree | As strict. The first adds a case. The second had drawn texts that are no value of the type. The third changes no assertion, though no unit test has the identifiers' sequence. |
 
 The audit's `slow-pair` now waits for an off-load file and not for a write that happens to straggle. A second reading found it as strict: the delay, the load and the judge are the same.
 

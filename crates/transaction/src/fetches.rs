@@ -97,6 +97,10 @@ impl Transaction {
         (self.fetches.stops_from, self.fetches.has_stopped) = (intent, false);
     }
 
+    pub fn may_stop_at_hot_leaves(&self) -> bool {
+        self.fetches.stops_from.is_some()
+    }
+
     /// Whether that has happened since the last call.
     pub fn take_stop_at_hot_leaf(&mut self) -> bool {
         std::mem::take(&mut self.fetches.has_stopped)

@@ -103,6 +103,7 @@ impl Script {
     }
 
     async fn route(&mut self, engine: &Engine, access_set: &AccessSet) -> Flow<Option<Member>> {
+        debug_assert!(!self.work.transaction.may_stop_at_hot_leaves(), "no attempt would follow");
         if self.first > 0 {
             return Ok(engine.router().route(access_set));
         }

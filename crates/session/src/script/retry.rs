@@ -90,7 +90,7 @@ impl Script {
             Box::pin(self.retry(engine, stop, &mut series)).await?;
         }
         self.watch_for_hot_leaves(engine, access_set);
-        loop {
+        let ended = loop {
             let is_behind = std::mem::replace(&mut self.phase, Phase::Running) == Phase::Behind;
             let start = if is_behind { 0 } else { self.first };
             let ended = self.attempt(engine, series.origin.as_deref_mut(), start, access_set).await;
@@ -98,10 +98,19 @@ impl Script {
                 self.learn_from_fetches(engine, access_set);
             }
             match ended {
-                Ok(ended) => return Ok(ended),
-                Err(stop) => Box::pin(self.retry(engine, stop, &mut series)).await?,
+                Ok(ended) => break Ok(ended),
+                Err(stop) => {
+                    if let Err(stop) = Box::pin(self.retry(engine, stop, &mut series)).await {
+                        break Err(stop);
+                    }
+                }
             }
+        };
+        // A stop is a conflict, which only this loop makes good. Routing it anew may fetch leaves too.
+        if !engine.runtime().planted(Bug("WatchForHotLeavesOutlastsRun")) {
+            self.work.transaction.stop_at_hot_leaves(None);
         }
+        ended
     }
 
     /// Has the next [`Self::run`] begin with the first step, for a cause that is found between two attempts.
