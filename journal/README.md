@@ -1038,6 +1038,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [930. The proof of membership runs beside an open transaction's work](decisions/930-the-proof-runs-beside-the-work.md)
 - [931. Threads for open transactions, and what stands in their way](decisions/931-threads-for-open-transactions.md)
 - [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
+- [1080. A long snapshot has replicas of the others' before-images](decisions/1080-replicas-of-before-images.md)
+- [Changed tests of 0.6.0: replicas of before-images](checks/changed-tests-0.6.0-replicas.md)
 - [960. A look-up in the catalog describes one object](decisions/960-catalog-look-ups.md)
 - [961. Regular expressions](decisions/961-regular-expressions.md)
 - [962. A statement's time and text](decisions/962-a-statements-time-and-text.md)

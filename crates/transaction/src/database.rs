@@ -139,6 +139,8 @@ impl Database {
         runtime.spawn(database.clone().announce_drops());
         let (spiller, Self(shared)) = (database.clone(), database.clone());
         runtime.spawn(async move { spiller.0.snapshots.keep_spilling(&spiller).await });
+        let replicator = database.clone();
+        runtime.spawn(async move { replicator.0.snapshots.keep_replicating(&replicator).await });
         let merger = database.clone();
         runtime.spawn(async move { merger.0.snapshots.keep_merging(&merger).await });
         runtime.spawn(async move {

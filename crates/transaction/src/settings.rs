@@ -11,6 +11,9 @@ pub struct Settings {
     pub snapshot_memory_bytes: usize,
     /// The most that one instance spills. Finding them again takes under a hundredth of that in memory.
     pub snapshot_spill_bytes: u64,
+    /// A snapshot of this age gets replicas of the other members' before-images, and so outlasts their deaths. A younger
+    /// one is cheap to begin again, and puts nothing into their logs.
+    pub replicas_after: Duration,
     /// How much a bulk load sorts at a time.
     pub sort_memory_bytes: usize,
     /// The most sorted runs that a bulk load merges at once. With more, it writes its rows again.
@@ -42,6 +45,7 @@ impl Default for Settings {
             transaction_memory_bytes: 128 << 20,
             snapshot_memory_bytes: 128 << 20,
             snapshot_spill_bytes: 8 << 30,
+            replicas_after: Duration::from_secs(1),
             sort_memory_bytes: 16 << 20,
             merge_fan_in: 128,
             long_read_leaves: 32,

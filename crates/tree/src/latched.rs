@@ -36,6 +36,8 @@ pub struct Logging<'a> {
     pub attachments: &'a [Vec<u8>],
     /// It is left out if it is empty.
     pub note: &'a [u8],
+    /// Likewise.
+    pub before_images: &'a [u8],
 }
 
 /// What [`Latched::apply`] lacked. It changed nothing.
@@ -278,7 +280,7 @@ impl<'a> Latched<'a> {
     pub(crate) fn plain_commit(&self) -> Logging<'static> {
         let pages = self.forest.pages();
         let header = pages.commit_header(pages.clock().tick());
-        Logging { header, rows: &PlainRows, attachments: &[], note: &[] }
+        Logging { header, rows: &PlainRows, attachments: &[], note: &[], before_images: &[] }
     }
 
     /// Like [`Latched::apply`], in a record that already holds `changes`, perhaps to one `spare` page.

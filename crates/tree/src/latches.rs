@@ -124,11 +124,14 @@ impl<'a> Latches<'a> {
     #[inline]
     pub fn begin(&self, reservation: Reservation, commit: Option<&Logging>) -> Record<'a> {
         let mut record = self.pages.record(reservation);
-        if let Some(Logging { header, attachments, note, .. }) = commit {
+        if let Some(Logging { header, attachments, note, before_images, .. }) = commit {
             record.header(header);
             attachments.iter().for_each(|bytes| record.tagged(Tag::ATTACHMENT, bytes));
             if !note.is_empty() {
                 record.tagged(Tag::NOTE, note);
+            }
+            if !before_images.is_empty() {
+                record.tagged(Tag::BEFORE_IMAGES, before_images);
             }
         }
         record
@@ -195,9 +198,10 @@ impl Changes {
     /// Never zero, which as a need would mean that there is no room to wait for.
     #[inline]
     pub fn log_size(&self, commit: Option<&Logging>) -> usize {
-        let tagged = commit.map_or(0, |Logging { attachments, note, .. }| {
+        let tagged = commit.map_or(0, |Logging { attachments, note, before_images, .. }| {
             let bytes: usize = attachments.iter().map(Vec::len).sum();
-            record_size(attachments.len() + 2, CommitHeader::SIZE_MAX + bytes + note.len())
+            let count = attachments.len() + 2 + usize::from(!before_images.is_empty());
+            record_size(count, CommitHeader::SIZE_MAX + bytes + note.len() + before_images.len())
         });
         (record_size(self.spans.len(), self.bytes.len()) + tagged).max(1)
     }

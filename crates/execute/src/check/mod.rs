@@ -327,6 +327,7 @@ impl Engine {
         let (database, oid) = (self.database(), opening.table);
         let trees = trees_to_check(&*self.current_catalog().await?, oid);
         let held = database.export_snapshot_of(&trees).await?;
+        self.runtime().probe("check: a table is opened");
         let mut transaction = database.begin_on(&held.name(), &trees).await?;
         let catalog = self.read_catalog(&mut transaction).await?;
         let Some(Object::Table(table)) = catalog.owner_of(oid) else { return Ok(None) };

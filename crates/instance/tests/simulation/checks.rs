@@ -75,16 +75,21 @@ fn no_instance_does_over_twice_its_share_of_a_check() {
     });
 }
 
-/// Rows change all the while, and whoever is given one of the parts is killed, or paused for good.
-async fn lose_an_instance_during_a_check(world: World, has_index: bool) {
+/// Rows change all the while, and whoever is given one of the parts is killed, or paused for good. Or that
+/// befalls the snapshot's opener, which no replica outlasts.
+async fn lose_an_instance_during_a_check(world: World, has_index: bool, is_opener: bool) {
     let cluster = start(&world, has_index).await;
     let (mut left, is_paused) = (world.random_in(14..24), world.seed() % 2 == 1);
+    let mut opener = None;
     world.observe(move |origin, Probe(name)| {
-        if *name == PART {
+        if *name == "check: a table is opened" && is_opener {
+            opener = Some(origin.process.clone());
+        } else if *name == PART {
             left = left.wrapping_sub(1);
+            let victim = opener.as_ref().unwrap_or(&origin.process);
             match (left, is_paused) {
-                (0, true) => origin.process.pause(),
-                (0, false) => drop(origin.process.restart()),
+                (0, true) => victim.pause(),
+                (0, false) => drop(victim.restart()),
                 _ => {}
             }
         }
@@ -105,16 +110,17 @@ async fn lose_an_instance_during_a_check(world: World, has_index: bool) {
         _ = futures::future::join(write(1), write(3)) => unreachable!("they write for ever"),
     };
     assert_eq!(report.problems, [], "a check cried wolf");
-    assert!(world.probe_count("check: a request went to another instance") > 0);
+    assert!(is_opener || world.probe_count("check: a request went to another instance") > 0);
 }
 
 #[test]
 fn a_check_outlives_an_instance_and_compares_no_sums_of_two_snapshots() {
     for has_index in [false, true] {
-        simulate(0..4, |world| lose_an_instance_during_a_check(world, has_index))
+        simulate(0..4, |world| lose_an_instance_during_a_check(world, has_index, false));
+        simulate(0..4, |world| lose_an_instance_during_a_check(world, has_index, true))
             .assert_reached(&["check: a snapshot was lost"]);
     }
-    let scenario = |world| lose_an_instance_during_a_check(world, true);
+    let scenario = |world| lose_an_instance_during_a_check(world, true, true);
     catch_bug_by(Bug("CheckMixesSnapshots"), &["a check cried wolf"], 0..4, scenario);
 }
 

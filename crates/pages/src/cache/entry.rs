@@ -52,6 +52,8 @@ impl Tag {
     pub const ATTACHMENT: Self = Self(3);
     /// For [`Pages::notes_of`](crate::Pages::notes_of).
     pub const NOTE: Self = Self(4);
+    /// The rows that the commit has replaced, for snapshots. From level 6 on.
+    pub const BEFORE_IMAGES: Self = Self(5);
 }
 
 /// Begins a commit. It is these numbers in order, and a reader skips any that follow.

@@ -21,11 +21,13 @@
 mod day;
 mod reading;
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use conclave_runtime::{Bug, Runtime};
 use conclave_types::Epoch;
+use parking_lot::Mutex;
 
 pub use self::day::Day;
 pub use self::reading::Reading;
@@ -35,6 +37,8 @@ const STAMP_LEAD_MAX: u64 = 1_000_000;
 
 /// In microseconds. It is far less than a commit takes, and five a second undo the drift of a usual oscillator.
 const STEERING_MAX: i64 = 25;
+
+const LEAPS_KEPT: usize = 16;
 
 /// Compare timestamps alone only if no member has left between them.
 #[repr(align(64))] // Often written, so it gets a cache line of its own.
@@ -49,6 +53,8 @@ pub struct Clock {
     stamp_origin: AtomicU64,
     /// Whether a tick of the change stream has reached this member.
     orders_stream: AtomicBool,
+    /// The last generations that it has adopted, each with the timestamp that it has leapt from.
+    leaps: Mutex<VecDeque<(Epoch, u64)>>,
     day: Day,
     runtime: Runtime,
 }
@@ -64,6 +70,10 @@ pub struct Position {
 }
 
 impl Clock {
+    /// What a member adds to its timestamp as it adopts a generation. All hear of that before any is given a page that only
+    /// the dead knew. So where a dead member's timestamps prove to be below it, they too can be compared with later ones.
+    const LEAP: u64 = 1 << 26;
+
     /// Only the control node begins with its time of day. A newcomer's would make all others leap, each at another instant.
     pub(crate) fn new(runtime: &Runtime, is_control_node: bool) -> Self {
         let (generation, timestamp, unix_micros, orders_stream) = Default::default();
@@ -76,6 +86,7 @@ impl Clock {
             stamp: AtomicU64::default(),
             stamp_origin: AtomicU64::default(),
             orders_stream,
+            leaps: Mutex::default(),
             day: Day::new(&runtime),
             runtime,
         }
@@ -108,6 +119,24 @@ impl Clock {
     /// Raises the generation to at least that of a view which has been published.
     pub fn enter(&self, generation: Epoch) {
         raise(&self.generation, generation.0);
+    }
+
+    pub(crate) fn leap(&self, generation: Epoch) {
+        let mut leaps = self.leaps.lock();
+        let length = if self.runtime.planted(Bug("ClockDoesNotLeap")) { 0 } else { Self::LEAP };
+        leaps.push_back((generation, self.timestamp.fetch_add(length, Ordering::SeqCst)));
+        if leaps.len() > LEAPS_KEPT {
+            leaps.pop_front();
+        }
+    }
+
+    /// A timestamp that this member has reached, or will, as it adopts any generation after `epoch`.
+    pub fn first_leap_after(&self, epoch: Epoch) -> u64 {
+        let leaps = self.leaps.lock();
+        match leaps.iter().position(|&(generation, _)| generation > epoch) {
+            Some(0) if leaps.len() == LEAPS_KEPT => 0,
+            first => first.map_or(self.now(), |at| leaps[at].1) + Self::LEAP,
+        }
     }
 
     /// The steady time. It is no earlier than any that it has given or heard of.

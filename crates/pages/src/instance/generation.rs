@@ -61,6 +61,7 @@ impl Instance {
         let generation = roster.generation;
         // Before any lock moves: see `clock`.
         self.post.clock.enter(generation);
+        self.post.clock.leap(generation);
         tracing::debug!(%generation, "adopting a generation");
         self.context.observe(|| Event::Adopted { generation, members: roster.members.clone() });
         self.recovery.adopt(generation);

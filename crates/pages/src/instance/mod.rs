@@ -352,6 +352,11 @@ impl Pages {
         self.0.redo.durable_position()
     }
 
+    /// The most bytes that one record may have.
+    pub fn record_limit(&self) -> usize {
+        self.0.redo.record_limit()
+    }
+
     /// The end of the last record appended.
     pub fn log_end(&self) -> Lsn {
         self.0.redo.end()
@@ -454,13 +459,14 @@ impl Pages {
         self.0.recovery.notes_of(dead, since).await
     }
 
-    /// Visits the records of that log, the last first. Returns whether they were all that it has ever had.
+    /// Visits the records of that log, from `since` on, the last first. Returns whether none was missed.
     pub async fn read_back(
         &self,
         dead: Member,
+        since: Lsn,
         visit: impl FnMut(&[u8]) -> std::ops::ControlFlow<()>,
     ) -> Result<bool, Error> {
-        self.0.recovery.read_back(dead, visit).await
+        self.0.recovery.read_back(dead, since, visit).await
     }
 
     /// Waits until this instance begins to cut its log beyond `last`, and returns where.

@@ -30,9 +30,10 @@ impl Recovery {
     pub async fn read_back(
         &self,
         dead: Member,
+        since: Lsn,
         mut visit: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) -> Result<bool, Error> {
-        let Some((span, whole_from)) = self.remains_of(dead, Lsn(0)).await? else {
+        let Some((span, whole_from)) = self.remains_of(dead, since).await? else {
             return Ok(false);
         };
         let chunks = Vec::from_iter(span.chunks(self.context.settings.scan_chunk_bytes));
@@ -42,7 +43,7 @@ impl Recovery {
                 return Ok(false);
             }
         }
-        Ok(whole_from == Lsn(0))
+        Ok(whole_from == since)
     }
 
     /// What can still be read of its log from `since` on, and from where no record is missing.

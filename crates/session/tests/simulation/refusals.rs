@@ -207,18 +207,45 @@ fn debeziums_name_gets_no_weaker_level_but_a_refusal() {
     });
 }
 
-/// It reads a snapshot of its own, for which no log is asked.
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_a_report_outlasts_an_idle_instances_death() {
-    simulate(0..1, async |world| {
+fn a_report_outlasts_an_idle_instances_death() {
+    simulate(0..4, async |world| {
         let (cluster, mut client, _) = pair(&world).await;
         client.run(TABLE).await;
-        client.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT sum(n) FROM t").await;
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT sum(n) FROM t";
+        let first = client.run(begin).await;
         cluster.node(2).kill();
         connect(&cluster, 1).await.run("UPDATE t SET n = 1").await;
-        client.run("SELECT sum(n) FROM t").await;
+        assert_eq!(client.run("SELECT sum(n) FROM t").await, first);
     });
+}
+
+#[test]
+fn a_report_outlasts_the_instance_that_has_changed_its_rows() {
+    simulate(0..8, async |world| {
+        let (cluster, mut client, mut other) = pair(&world).await;
+        other
+            .run("CREATE TABLE t (id int PRIMARY KEY, n int, note text); CREATE INDEX ON t (n)")
+            .await;
+        other
+            .run("INSERT INTO t SELECT g, g, repeat('x', g * 200) FROM generate_series(1, 30) g")
+            .await;
+        let mode = ["READ ONLY", "ISOLATION LEVEL REPEATABLE READ"][world.seed() as usize % 2];
+        let query =
+            "SELECT sum(n), sum(length(note)), (SELECT count(*) FROM t WHERE n < 20) FROM t";
+        let first = client.run(&format!("BEGIN {mode}; {query}")).await;
+        other.run("UPDATE t SET n = 99 WHERE id = 1").await;
+        world.sleep(std::time::Duration::from_secs(2)).await;
+        other
+            .run("UPDATE t SET n = -n, note = '' WHERE id IN (2, 29); DELETE FROM t WHERE id = 30")
+            .await;
+        other.run("INSERT INTO t VALUES (31, 0, 'new')").await;
+        cluster.node(2).kill();
+        connect(&cluster, 1).await.run("UPDATE t SET n = 1 WHERE id < 4").await;
+        assert_eq!(client.run(query).await, first);
+        client.run("COMMIT").await;
+    })
+    .assert_reached(&["snapshot: a replica answered for a dead member"]);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::fresh::reference_key;
 use crate::ingested_run::{INGESTED_KEY, IngestedRun};
 use crate::manifest::ManifestRows;
 use crate::retention::HORIZON_PREFIX;
-use crate::snapshot::Coverage;
+use crate::snapshot::{Coverage, Snapshot};
 use crate::transaction::PieceCounts;
 use crate::{Error, Intent, RESERVED, Result, Savepoint, Transaction};
 
@@ -152,6 +152,7 @@ impl Transaction {
     /// something that has already changed is a `Conflict`.
     pub async fn begin_bulk_transaction(&mut self, stops_early: bool) -> Result<()> {
         self.move_onto(None).await?;
+        self.attempt.snapshot = self.attempt.snapshot.as_ref().map(Snapshot::for_commit);
         let footprint = Arc::new(Mutex::new(Footprint::new(stops_early)));
         self.attempt.bulk_transaction =
             Some(Box::new(BulkTransaction { footprint, ..BulkTransaction::default() }));

@@ -147,7 +147,7 @@ impl Transaction {
     /// footprint has changed. What was excused is for the caller to check.
     pub async fn next_round(&mut self) -> Result<Round> {
         let round = self.open_round().await?;
-        self.attempt.snapshot = Some(round.to.clone());
+        self.attempt.snapshot = Some(round.to.for_commit());
         self.attempt.read_ahead = Default::default();
         self.check_footprint(&round).await.map(|()| round)
     }

@@ -46,7 +46,7 @@ impl Committer<'_> {
         }
 
         // If it then lacks supplies, these rows are still what they were at the cut.
-        self.keep_before_images(proposal, latched, timestamp)?;
+        let before_images = &self.keep_before_images(proposal, latched, timestamp)?;
         let growth = self.measure_growth(proposal, latched, timestamp);
         let (mut edits, mut only_deletes) = (Vec::with_capacity(proposal.writes.len()), true);
         let (first_want, is_hasty) =
@@ -76,6 +76,7 @@ impl Committer<'_> {
             rows: &RowsOf::new(proposal),
             attachments: &proposal.attachments,
             note: &request.note,
+            before_images,
         };
         let end = latched.apply_as(&commit, &mut edits, supplies, logged);
         let is_small = proposal.writes.memory_bytes() <= LARGE_COMMIT_BYTES;
@@ -91,16 +92,16 @@ impl Committer<'_> {
         may_be_ingested || self.0.needs_tombstone(write.tree, leaf, write.key)
     }
 
-    /// The reads have just been found to stand, so they give the rows that are in the runs.
+    /// The reads have just been found to stand, so they give the rows that are in the runs. Returns what is to be logged.
     fn keep_before_images(
         self,
         proposal: &Proposal,
         latched: &Latched,
         timestamp: Timestamp,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<Vec<u8>, Obstacle> {
         let shared = self.shared();
         let Some(mut before_images) = shared.snapshots.before_image_writer(timestamp) else {
-            return Ok(());
+            return Ok(shared.snapshots.entry_without_writer());
         };
         let is_covered = || proposal.writes.iter().any(|it| before_images.covers(it.tree));
         if before_images.lacks_room() && is_covered() {
@@ -125,7 +126,11 @@ impl Committer<'_> {
                 unread.push((write.tree, write.key.into()));
                 continue;
             };
-            before_images.keep(write.tree, write.key, old);
+            // See `RowsOf` for when the log would not call it an insert.
+            match old.is_none() && proposal.ingested.is_empty() && write.tree != TreeId::MANIFESTS {
+                true => before_images.keep_absence(write.tree, write.key),
+                false => before_images.keep(write.tree, write.key, old),
+            }
             if !write.key.starts_with(&[RESERVED])
                 && old.is_some()
                 && (write.value.is_none() || proposal.writes.is_reinsertion(&write))
@@ -140,9 +145,9 @@ impl Committer<'_> {
         for (tree, ingested_run) in &proposal.ingested {
             ingested_run.keys().inspect(|keys| before_images.keep(*tree, &Mark::of(keys), None));
         }
-        drop(before_images);
+        let logged = before_images.finish(proposal.writes.memory_bytes());
         let is_in_time = Timestamp(shared.pages.clock().now()).era() == timestamp.era();
-        if is_in_time { Ok(()) } else { Err(Obstacle::Late) }
+        if is_in_time { Ok(logged) } else { Err(Obstacle::Late) }
     }
 
     /// Payments do not wait for a report while there is room, nor does a commit that others are waiting for.

@@ -240,15 +240,18 @@ impl BeforeImages {
         self.settled.spills.iter().map(|spill| spill.charged_bytes()).sum()
     }
 
+    /// Returns false if it has an earlier one of the same era.
     pub fn keep<'a>(
         &mut self,
         timestamp: Timestamp,
         tree: TreeId,
         key: &[u8],
         value: impl FnOnce() -> Option<&'a [u8]>,
-    ) {
+    ) -> bool {
         let era = self.recent.eras.entry(timestamp.era()).or_default();
-        self.recent.bytes += era.keep(timestamp, tree, key, value);
+        let bytes = era.keep(timestamp, tree, key, value);
+        self.recent.bytes += bytes;
+        bytes > 0
     }
 
     /// The first rows of `range` that were replaced from `cut` on, or all those among `keys` if there
@@ -264,8 +267,13 @@ impl BeforeImages {
         async move { settled.complete(recent, (cut, tree, &range), &keys).await }
     }
 
-    pub fn copy_all(&self) -> Collection {
-        Collection { recent: self.recent.clone(), settled: self.settled.clone() }
+    /// At least those from the era `since` on.
+    pub fn copy_since(&self, since: Era) -> Collection {
+        let eras = self.recent.eras.range(since..).map(|(&era, rows)| (era, rows.clone()));
+        let mut settled = self.settled.clone();
+        settled.frozen.take_if(|eras| eras.last() < since);
+        settled.spills.retain(|spill| spill.last_era >= since);
+        Collection { recent: Eras { eras: eras.collect(), bytes: 0 }, settled }
     }
 
     /// The rows that are to be spilled next: any that are waiting, or else the recent ones if `is_due`.

@@ -11,7 +11,7 @@ use conclave_pages::Position;
 use conclave_types::{Epoch, Incarnation, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Coverage, Era, QuietTrees, Reply, Request, Snapshot, SnapshotId, Timestamp};
+use super::{Coverage, Era, Reply, Request, Snapshot, SnapshotId, Survival, Timestamp};
 use crate::{Database, Error, Result, Transaction, TreeId};
 
 /// Names one borrowing.
@@ -142,12 +142,13 @@ impl Database {
     pub async fn begin_on(&self, name: &str, trees: &[TreeId]) -> Result<Transaction> {
         let snapshot = Snapshot::borrow(self, name, Coverage::of(trees)).await?;
         let mut transaction = self.begin();
-        transaction.move_onto(Some(snapshot.ok_or(Error::Conflict)?.into())).await?;
+        transaction.move_onto(Some(snapshot.ok_or(Error::Conflict)?)).await?;
         Ok(transaction)
     }
 
     async fn export(&self, coverage: Coverage) -> Result<ExportedSnapshot> {
         let snapshot = self.unless_blocked(self.0.snapshots.open(coverage)).await?;
+        snapshot.want_replicas();
         let offered = &mut self.0.snapshots.keeping.exports.lock().offered;
         offered.retain(|_, it| it.strong_count() > 0);
         offered.insert(snapshot.id, Arc::downgrade(&snapshot));
@@ -161,7 +162,7 @@ impl Snapshot {
         database: &Database,
         name: &str,
         coverage: Coverage,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Option<Arc<Self>>> {
         let (shared, view) = (&database.0, database.membership().view());
         let Some(id) = id_named(name).filter(|id| view.contains(id.opener)) else {
             return Ok(None);
@@ -180,19 +181,17 @@ impl Snapshot {
             loan: Some(loan),
             coverage,
             cut: Era::default(),
-            quiet_trees: QuietTrees::default(),
+            quiet_trees: Arc::default(),
             is_too_old: AtomicBool::new(false),
-            has_met_lost_rows: AtomicBool::new(false),
             blocked_limit: shared.settings.blocked_limit,
             original: None,
-            inquests: shared.snapshots.inquests.clone(),
-            verdicts: Default::default(),
+            survival: Survival::new(&shared.runtime, &shared.snapshots.inquests),
         };
         match snapshot.ask(id.opener, &request).await {
             Ok(Reply::Lent { cut, members, lives }) => {
                 let view: &mut View = Arc::make_mut(&mut snapshot.view);
                 (view.members, view.latest_lives, snapshot.cut) = (members, lives, cut);
-                Ok(Some(snapshot))
+                Ok(Some(Arc::new(snapshot).outlasting_deaths()))
             }
             Ok(_) | Err(Error::Conflict) => Ok(None),
             Err(error) => Err(error),

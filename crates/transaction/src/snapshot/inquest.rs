@@ -1,19 +1,16 @@
 //! What a dead member has written since a cut, as its log tells.
 //!
-//! Its before-images have died with it. But of a row that it has not written it had none, so a reader of only such rows
+//! If no replica has them, its before-images have died with it. But of a row that it has not written it had none, so a reader of only such rows
 //! can go on. Finding that out takes longer than a new snapshot, so it is done just for those that cannot use one.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use conclave_pages::Pages;
+use conclave_pages::{Lsn, Pages};
 use conclave_tree::TreeId;
 use conclave_types::Member;
-use futures::FutureExt;
-use parking_lot::Mutex;
 
 use super::{Era, Keeping, Question, Snapshot, Timestamp};
 use crate::{Attachment, KeyBuffer, commits_of};
@@ -30,18 +27,22 @@ const PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub(super) struct Inquests {
     pages: Pages,
-    keeping: Arc<Keeping>,
+    pub keeping: Arc<Keeping>,
     held: Arc<tokio::sync::Mutex<Vec<Weak<Inquest>>>>,
 }
 
-/// Those that one snapshot has needed.
-pub(super) type Verdicts = Mutex<Vec<Arc<Inquest>>>;
-
 pub(super) struct Inquest {
-    dead: Member,
+    pub dead: Member,
     since: Era,
     /// Absent if its log could not tell.
     writes: Option<Writes>,
+}
+
+impl Inquest {
+    /// False only if its member can have had no before-image that the question asks for.
+    pub fn may_touch(&self, question: Question, cut: Era) -> bool {
+        self.writes.as_ref().is_none_or(|it| it.may_touch(question, cut))
+    }
 }
 
 /// The era of the last write of each row, and of any that may have been anywhere in a tree.
@@ -100,69 +101,20 @@ impl Inquests {
         Self { pages: pages.clone(), keeping: keeping.clone(), held: Arc::default() }
     }
 
-    async fn hold(&self, dead: Member, snapshot: &Snapshot) -> Arc<Inquest> {
+    pub async fn hold(&self, dead: Member, snapshot: &Snapshot) -> Arc<Inquest> {
         let mut held = self.held.lock().await;
         held.retain(|it| it.strong_count() > 0);
         let will_do = |it: &Arc<Inquest>| it.dead == dead && it.since <= snapshot.cut;
         if let Some(inquest) = held.iter().filter_map(Weak::upgrade).find(will_do) {
             return inquest;
         }
-        let cuts = self.keeping.cuts_of_all_trees().into_iter().map(|it| it.era);
+        let cuts = self.keeping.cuts_without_replica_of(dead).into_iter();
         let (since, mut writes) = (cuts.fold(snapshot.cut, Era::min), Writes::default());
-        let reading = self.pages.read_back(dead, |record| writes.add(record, since));
+        let reading = self.pages.read_back(dead, Lsn(0), |record| writes.add(record, since));
         let is_whole = matches!(snapshot.runtime.timeout(PATIENCE, reading).await, Ok(Ok(true)));
         let writes = (is_whole || writes.earlier_commits >= EARLIER_COMMITS).then_some(writes);
         let inquest = Arc::new(Inquest { dead, since, writes });
         held.push(Arc::downgrade(&inquest));
         inquest
-    }
-}
-
-impl Snapshot {
-    /// The same, for a reader that goes on after deaths as long as it asks for nothing that the dead have written.
-    pub fn outlasting_deaths(self: &Arc<Self>) -> Arc<Self> {
-        if self.original.is_some() {
-            return self.clone();
-        }
-        Arc::new(Self {
-            runtime: self.runtime.clone(),
-            membership: self.membership.clone(),
-            view: self.view.clone(),
-            coverage: self.coverage.clone(),
-            quiet_trees: Default::default(),
-            is_too_old: false.into(),
-            has_met_lost_rows: false.into(),
-            original: Some(self.clone()),
-            inquests: self.inquests.clone(),
-            verdicts: Verdicts::default(),
-            ..**self
-        })
-    }
-
-    /// Whether a read has failed, since the last call, for before-images that have died. It would fail again.
-    /// Only one that outlasts deaths can tell, since any other is shared among readers.
-    pub fn take_meeting_with_lost_rows(&self) -> bool {
-        self.original.is_some() && self.has_met_lost_rows.swap(false, Ordering::SeqCst)
-    }
-
-    /// True only if none of these evicted members can have had a before-image that the question asks for.
-    pub(super) async fn can_do_without(&self, dead: &[Member], question: Question<'_>) -> bool {
-        let Some(original) = &self.original else { return false };
-        for &member in dead {
-            let known = original.verdicts.lock().iter().find(|it| it.dead == member).cloned();
-            let inquest = match known {
-                Some(known) => known,
-                None => {
-                    let inquest = self.inquests.hold(member, self).boxed().await;
-                    original.verdicts.lock().push(inquest.clone());
-                    inquest
-                }
-            };
-            if inquest.writes.as_ref().is_none_or(|it| it.may_touch(question, self.cut)) {
-                return false;
-            }
-        }
-        self.runtime.probe("snapshot: a dead member had written none of the rows");
-        true
     }
 }

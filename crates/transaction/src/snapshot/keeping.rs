@@ -1,19 +1,22 @@
 //! What a member does for the snapshots of all members: it keeps before-images and holds back answers.
 
 mod merging;
+mod replica;
 mod room;
+mod shipping;
 mod succession;
+mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_pages::Pages;
-use conclave_runtime::{Bug, Runtime, Watched};
+use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use conclave_tree::TreeId;
 use conclave_types::{Epoch, Member, codec};
 use crossbeam_utils::CachePadded;
@@ -22,12 +25,16 @@ use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::replica::Replicas;
 use self::room::ImageBudget;
+pub(super) use self::shipping::Shipment;
+use self::shipping::Subscription;
 pub use self::succession::Handover;
 pub(super) use self::succession::{Listing, Will};
+pub(crate) use self::writer::BeforeImageWriter;
 use super::before_images::{Arrival, BeforeImages};
 use super::images::{BeforeImage, Page};
-use super::{Coverage, Cut, Era, Reply, Request, SnapshotId, Timestamp};
+use super::{Coverage, Cut, Era, Inquiry, Reply, Request, SnapshotId, Timestamp};
 use crate::Settings;
 use crate::ingested_run::Mark;
 
@@ -48,6 +55,8 @@ pub(super) struct Keeping {
     coverage: ArcSwap<Coverage>,
     /// Answers from this timestamp on are held back. Likewise.
     hold_from: AtomicU64,
+    /// A `LogMode`. Likewise.
+    log_mode: AtomicU8,
     /// Wakes the held answers whenever `hold_from` may have risen.
     releases: Watched<()>,
     /// Commits leave their before-images here, in order, so that none waits under its latches for `state`.
@@ -55,6 +64,7 @@ pub(super) struct Keeping {
     inbox_is_full: Notify,
     state: CachePadded<Mutex<State>>,
     pub exports: Mutex<super::export::Exports>,
+    replicas: Replicas,
 }
 
 struct State {
@@ -66,9 +76,15 @@ struct State {
     filed: u64,
     /// This member has made its will, and would take any later snapshot along when it leaves.
     is_leaving: bool,
+    subscriptions: BTreeMap<Member, Subscription>,
+    subscriptions_begun: u64,
 }
 
+#[derive(Clone)]
 struct Open {
+    since: Instant,
+    /// Only ever so at its opener.
+    wants_replicas: bool,
     members_since: Epoch,
     coverage: Coverage,
     /// The cut is this era or a later one.
@@ -79,63 +95,14 @@ struct Open {
     predecessors: Vec<Member>,
 }
 
-/// Takes one commit's before-images. It must be dropped under that commit's latches.
-pub(crate) struct BeforeImageWriter<'a> {
-    keeping: &'a Keeping,
-    timestamp: Timestamp,
-    encoded: Vec<u8>,
-}
-
-impl BeforeImageWriter<'_> {
-    /// Whether a snapshot may need the rows of `tree`.
-    pub fn covers(&self, tree: TreeId) -> bool {
-        self.keeping.coverage.load().includes(tree)
-    }
-
-    /// Whether a commit that this covers must wait for a spill.
-    pub fn lacks_room(&self) -> bool {
-        self.keeping.room.is_lacking()
-    }
-
-    /// Whether a large one had better.
-    pub fn is_crowded(&self) -> bool {
-        self.keeping.room.is_crowded()
-    }
-
-    pub fn keep(&mut self, tree: TreeId, key: &[u8], old: Option<&[u8]>) {
-        codec::encode_into::<Arrival>(&(self.timestamp, tree, key, old), &mut self.encoded);
-        if self.encoded.len() > self.keeping.inbox_bytes() {
-            self.hand_in();
-        }
-    }
-
-    fn hand_in(&mut self) {
-        let (keeping, mut inbox) = (self.keeping, self.keeping.inbox.lock());
-        inbox.append(&mut self.encoded);
-        let bytes = inbox.len();
-        drop(inbox);
-        if bytes > MOST_INBOXES_BEHIND * keeping.inbox_bytes() {
-            keeping.file_arrivals(&mut keeping.state.lock());
-        } else if bytes > keeping.inbox_bytes() {
-            keeping.inbox_is_full.notify_one();
-        }
-    }
-}
-
-impl Drop for BeforeImageWriter<'_> {
-    fn drop(&mut self) {
-        self.hand_in();
-    }
-}
-
 impl Keeping {
-    pub fn start(
+    fn new(
         runtime: &Runtime,
         membership: &Membership,
         pages: &Pages,
         settings: &Settings,
     ) -> Arc<Self> {
-        let keeping = Arc::new(Self {
+        Arc::new(Self {
             runtime: runtime.clone(),
             membership: membership.clone(),
             pages: pages.clone(),
@@ -143,6 +110,7 @@ impl Keeping {
             keep_from: AtomicU64::new(NEVER.start().0),
             coverage: ArcSwap::from_pointee(Coverage::of(&[])),
             hold_from: AtomicU64::new(NEVER.start().0),
+            log_mode: AtomicU8::default(),
             releases: Watched::new(()),
             inbox: CachePadded::default(),
             inbox_is_full: Notify::new(),
@@ -152,9 +120,21 @@ impl Keeping {
                 before_images: BeforeImages::new(settings.snapshot_memory_bytes / 8),
                 filed: 0,
                 is_leaving: false,
+                subscriptions: BTreeMap::new(),
+                subscriptions_begun: 0,
             })),
             exports: Mutex::default(),
-        });
+            replicas: Replicas::new(settings),
+        })
+    }
+
+    pub fn start(
+        runtime: &Runtime,
+        membership: &Membership,
+        pages: &Pages,
+        settings: &Settings,
+    ) -> Arc<Self> {
+        let keeping = Self::new(runtime, membership, pages, settings);
         let weak = Arc::downgrade(&keeping);
         membership.mesh().serve_calls(Channel::Transaction, move |_, message| {
             let (id, request) = codec::decode(&message).expect("a member sends only requests");
@@ -168,15 +148,6 @@ impl Keeping {
         runtime.spawn(keeping.clone().keep_filing());
         keeping.start_adoption();
         keeping
-    }
-
-    pub fn before_image_writer(&self, timestamp: Timestamp) -> Option<BeforeImageWriter<'_>> {
-        let needed = timestamp.0 >= self.keep_from.load(Ordering::SeqCst);
-        needed.then(|| BeforeImageWriter {
-            keeping: self,
-            timestamp,
-            encoded: Vec::with_capacity(256),
-        })
     }
 
     fn inbox_bytes(&self) -> usize {
@@ -193,17 +164,28 @@ impl Keeping {
     /// Empties the inbox, and keeps what an open snapshot may need.
     fn file_arrivals(&self, state: &mut State) {
         let arrivals = std::mem::take(&mut *self.inbox.lock());
-        let mut rest = &arrivals[..];
+        let (mut rest, outbox_bytes_max) = (&arrivals[..], self.outbox_bytes_max());
         while !rest.is_empty() {
             let ((timestamp, tree, key, value), after): (Arrival, _) =
                 codec::decode_prefix(rest).expect("it was encoded here");
+            let encoded = &rest[..rest.len() - after.len()];
             rest = after;
             let needs =
                 |open: &Open| open.first_era <= timestamp.era() && open.coverage.includes(tree);
             if state.open.values().any(needs) {
-                state.before_images.keep(timestamp, tree, key, || value);
                 state.filed += 1;
+                if !state.before_images.keep(timestamp, tree, key, || value) {
+                    continue;
+                }
+                for (&subscriber, subscription) in &mut state.subscriptions {
+                    if state.open.iter().any(|(id, open)| id.opener == subscriber && needs(open)) {
+                        subscription.add(encoded, outbox_bytes_max);
+                    }
+                }
             }
+        }
+        if !state.subscriptions.is_empty() {
+            self.publish_log_mode(state);
         }
         self.make_room(state);
     }
@@ -265,25 +247,22 @@ impl Keeping {
                 self.publish(&mut state);
                 Reply::Done
             }
-            Request::BeforeImages { cut, tree, range, keys } => {
+            Request::BeforeImages(inquiry) => {
                 let Some(predecessors) = self.predecessors(&state, id) else {
                     let is_too_old = state.too_old.contains(&id);
                     return ready(if is_too_old { Reply::TooOld } else { Reply::GivenUp }).boxed();
                 };
-                let ignores_ingested_runs = self.runtime.planted(Bug("SnapshotsIgnorePatches"));
-                let ingested = state.before_images.since(cut, tree, Mark::all(), Vec::new());
-                let page = state.before_images.since(cut, tree, range.clone(), keys);
-                return Box::pin(async move {
-                    let is_uningested = |marks: Page| {
-                        let is_apart = |it: BeforeImage| !Mark::may_overlap(it.key, &range);
-                        tree == TreeId::ROOT || (!marks.more && marks.rows.iter().all(is_apart))
-                    };
-                    if !ingested.await.is_ok_and(is_uningested) && !ignores_ingested_runs {
-                        return Reply::GivenUp;
-                    }
-                    page.await
-                        .map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
-                });
+                return self.look_up(&state, inquiry, predecessors);
+            }
+            Request::BeforeImagesOf(dead, inquiry) => {
+                let keeping = self.clone();
+                return Box::pin(async move { keeping.answer_for(dead, id, inquiry).await });
+            }
+            Request::Ship(number) => return self.ship(&mut state, id.opener, number),
+            Request::Unsubscribe => {
+                state.subscriptions.remove(&id.opener);
+                self.publish_log_mode(&state);
+                Reply::Done
             }
             Request::Borrow(loan) => self.lend(id, loan, Coverage::All),
             Request::BorrowTrees(loan, trees) => self.lend(id, loan, Coverage::Trees(trees)),
@@ -299,6 +278,27 @@ impl Keeping {
             }
         };
         ready(reply).boxed()
+    }
+
+    fn look_up(
+        &self,
+        state: &State,
+        Inquiry { cut, tree, range, keys }: Inquiry,
+        predecessors: Vec<Member>,
+    ) -> BoxFuture<'static, Reply> {
+        let ignores_ingested_runs = self.runtime.planted(Bug("SnapshotsIgnorePatches"));
+        let ingested = state.before_images.since(cut, tree, Mark::all(), Vec::new());
+        let page = state.before_images.since(cut, tree, range.clone(), keys);
+        Box::pin(async move {
+            let is_uningested = |marks: Page| {
+                let is_apart = |it: BeforeImage| !Mark::may_overlap(it.key, &range);
+                tree == TreeId::ROOT || (!marks.more && marks.rows.iter().all(is_apart))
+            };
+            if !ingested.await.is_ok_and(is_uningested) && !ignores_ingested_runs {
+                return Reply::GivenUp;
+            }
+            page.await.map_or(Reply::GivenUp, |page| Reply::BeforeImages { page, predecessors })
+        })
     }
 
     fn lend(&self, id: SnapshotId, loan: super::Loan, wanted: Coverage) -> Reply {
@@ -322,9 +322,7 @@ impl Keeping {
         self.keep_from.store(0, Ordering::SeqCst);
         self.hold_from.store(0, Ordering::SeqCst);
         let era = Timestamp(self.pages.clock().now()).era();
-        let (first_era, predecessors) = (era.next(), Vec::new());
-        let open =
-            Open { members_since, coverage, first_era, cut: None, released: false, predecessors };
+        let open = Open { members_since, released: false, ..self.adopted(coverage, era.next()) };
         state.open.insert(id, open);
         self.publish(state);
         era
@@ -353,6 +351,7 @@ impl Keeping {
             let mut state = self.state.lock();
             self.exports.lock().end_loans(|(borrower, _)| view.has_evicted(borrower));
             state.too_old.retain(|id| !view.has_evicted(id.opener));
+            state.subscriptions.retain(|&subscriber, _| !view.has_evicted(subscriber));
             state.open.retain(|id, open| match open.released {
                 true => !view.has_evicted(id.opener),
                 false => open.members_since >= view.members_since,
@@ -363,6 +362,7 @@ impl Keeping {
 
     /// Brings everything that follows from `state.open` up to date.
     fn publish(&self, state: &mut State) {
+        self.publish_log_mode(state);
         let first_era = |held_only: bool| {
             let open = state.open.values().filter(|open| !(held_only && open.released));
             open.map(|open| open.first_era).min().unwrap_or(NEVER)

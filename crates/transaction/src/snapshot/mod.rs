@@ -21,7 +21,8 @@
 //! can spill no more of them, or loses patience with the held answers, or sees the membership change
 //! during the three rounds, gives the snapshot up, and says so when next asked. Commits that outrun the
 //! spills wait for them (`keeping::room`). Once open, it outlives
-//! members that join or drain, but not one that dies (`keeping::succession`), unless it reads nothing that this has written (`inquest`).
+//! members that join or drain (`keeping::succession`). Its readers may also outlive (`outlasting`) one that dies, other than its
+//! opener: by a replica of that one's before-images (`keeping::replica`), or else if it reads nothing that this has written (`inquest`).
 //! With no snapshot open, all this costs a commit two atomic loads.
 
 mod before_images;
@@ -32,6 +33,8 @@ mod horizon;
 mod images;
 mod inquest;
 mod keeping;
+mod logged;
+mod outlasting;
 mod quiet;
 mod spill;
 
@@ -57,9 +60,10 @@ pub use self::export::{Cut, ExportedSnapshot, StoredCut, era_of};
 pub(crate) use self::gather::ReadAhead;
 pub(crate) use self::horizon::Horizon;
 use self::images::{BeforeImage, Images, Page};
-use self::inquest::{Inquests, Verdicts};
+use self::inquest::Inquests;
 pub use self::keeping::Handover;
-use self::keeping::{BeforeImageWriter, Keeping, Listing, Will};
+use self::keeping::{BeforeImageWriter, Keeping, Listing, Shipment, Will};
+use self::outlasting::Survival;
 use self::quiet::QuietTrees;
 use crate::rows::{Direction, KeyRange, Rows, key_after};
 use crate::{Database, Error, KeyBuffer, Result, Settings};
@@ -163,13 +167,7 @@ enum Request {
     },
     Cut(Era),
     Release,
-    /// Of only these ascending `keys`, if there are any.
-    BeforeImages {
-        cut: Era,
-        tree: TreeId,
-        range: KeyRange,
-        keys: Vec<KeyBuffer>,
-    },
+    BeforeImages(Inquiry),
     Close,
     List,
     Inherit(Vec<u8>),
@@ -179,6 +177,20 @@ enum Request {
     GiveBack(Loan),
     /// Like `Borrow`, for only these trees. From level 6 on.
     BorrowTrees(Loan, Vec<TreeId>),
+    /// The shipment of this number. From level 6 on, like those that follow.
+    Ship(u64),
+    Unsubscribe,
+    /// Of the opener, in place of an evicted member.
+    BeforeImagesOf(Member, Inquiry),
+}
+
+/// Asks for the before-images of a range, or of only these ascending `keys` if there are any.
+#[derive(Serialize, Deserialize)]
+struct Inquiry {
+    cut: Era,
+    tree: TreeId,
+    range: KeyRange,
+    keys: Vec<KeyBuffer>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -199,6 +211,9 @@ enum Reply {
         members: Vec<Member>,
         lives: BTreeMap<conclave_types::NodeId, Incarnation>,
     },
+    Shipped(Shipment),
+    /// No further shipment would make the replica whole.
+    Spoiled,
 }
 
 type Waiter = (Coverage, oneshot::Sender<Result<Arc<Snapshot>>>);
@@ -248,6 +263,11 @@ impl Snapshots {
         self.keeping.before_image_writer(timestamp)
     }
 
+    /// What a commit for which there is no such place must log.
+    pub fn entry_without_writer(&self) -> Vec<u8> {
+        self.keeping.entry_without_writer()
+    }
+
     /// Waits until before-images may be kept again. At the `deadline` snapshots are given up for that.
     pub async fn await_room(&self, deadline: Instant) {
         self.keeping.await_room(deadline).await;
@@ -271,6 +291,10 @@ impl Snapshots {
 
     pub async fn keep_merging(&self, database: &Database) {
         self.keeping.keep_merging(database).await;
+    }
+
+    pub async fn keep_replicating(&self, database: &Database) {
+        self.keeping.keep_replicating(database).await;
     }
 }
 
@@ -316,13 +340,11 @@ impl Opener {
                 loan: None,
                 coverage: coverage.clone(),
                 cut: Era::default(),
-                quiet_trees: QuietTrees::default(),
+                quiet_trees: Arc::default(),
                 is_too_old: AtomicBool::new(false),
-                has_met_lost_rows: AtomicBool::new(false),
                 blocked_limit: self.settings.blocked_limit,
                 original: None,
-                inquests: self.inquests.clone(),
-                verdicts: Verdicts::default(),
+                survival: Survival::new(&self.runtime, &self.inquests),
             };
             if snapshot.establish(patience).await.is_ok() {
                 return Ok(snapshot);
@@ -347,15 +369,12 @@ pub(crate) struct Snapshot {
     loan: Option<Loan>,
     coverage: Coverage,
     cut: Era,
-    quiet_trees: QuietTrees,
+    quiet_trees: Arc<QuietTrees>,
     is_too_old: AtomicBool,
-    /// See [`Self::take_meeting_with_lost_rows`].
-    has_met_lost_rows: AtomicBool,
     blocked_limit: Duration,
-    /// Present if this is another's [`Self::outlasting_deaths`].
+    /// Present if this is another's [`Self::for_report`].
     original: Option<Arc<Snapshot>>,
-    inquests: Inquests,
-    verdicts: Verdicts,
+    survival: Survival,
 }
 
 impl Snapshot {
@@ -466,9 +485,7 @@ impl Snapshot {
         rest: &mut KeyRange,
     ) -> Result<(Vec<KeyBuffer>, Rows)> {
         let question = Question { tree, range: rest, keys: &[], is_paged: true };
-        // A commit rests on this.
-        let strict = self.original.as_deref().unwrap_or(self);
-        let (earliest, end) = strict.earliest_before_images(question).await?;
+        let (earliest, end) = self.strict().earliest_before_images(question).await?;
         let is_between = |image: &BeforeImage| image.replaced_at.era() < later.cut;
         let changed = || earliest.between(&[], Some(&end)).filter(is_between);
         let before = changed().filter_map(|image| Some((image.key, image.value?))).collect();
@@ -495,32 +512,35 @@ impl Snapshot {
             let (view, mut spoken_for) =
                 (self.membership.view(), excused.take().unwrap_or_default());
             let asked = view.members.iter().filter(|&member| Some(member) != spoken_for.last());
-            let asking = Vec::from_iter(asked.map(|&it| self.before_images_of(it, question)));
-            let (mut end, mut parts, mut sources) = (question.range.high.clone(), vec![], vec![]);
-            for answer in join_all(asking).await {
+            let asking = asked.map(|&it| self.before_images_of(Source::Member(it), question));
+            let mut answers = Vec::new();
+            for answer in join_all(Vec::from_iter(asking)).await {
                 let answer = match answer {
                     Err(Error::Conflict) => continue,
                     answer => answer?,
                 };
                 spoken_for.extend(&answer.members);
-                end = end.min(answer.end);
-                if !answer.rows.is_empty() {
-                    parts.push(answer.rows);
-                    sources.push(answer.members);
-                }
+                answers.push(answer);
             }
             let silent =
                 Vec::from_iter(self.members_until(&view).filter(|it| !spoken_for.contains(it)));
             are_dead = silent.iter().all(|&it| view.has_evicted(it));
             if silent.is_empty()
-                || (are_dead && Box::pin(self.can_do_without(&silent, question)).await)
+                || (are_dead && Box::pin(self.do_without(&silent, question, &mut answers)).await?)
             {
+                let end = answers.iter().map(|it| &it.end).fold(&question.range.high, Ord::min);
+                let (end, found) =
+                    (end.clone(), answers.into_iter().filter(|it| !it.rows.is_empty()));
+                let (parts, mut sources): (_, Vec<_>) =
+                    found.map(|it| (it.rows, it.members)).unzip();
                 let sole_source = sources.pop().filter(|_| sources.is_empty());
                 return Ok(Round { images: Images::earliest_of(parts), end, sole_source });
             }
         }
         // A paged question may be about more than its asker needs.
-        self.has_met_lost_rows.fetch_or(are_dead && !question.is_paged, Ordering::SeqCst);
+        if are_dead && !question.is_paged {
+            self.note_meeting_with_lost_rows();
+        }
         Err(Error::Conflict)
     }
 
@@ -533,7 +553,7 @@ impl Snapshot {
         self.view.members.iter().copied().chain(joined)
     }
 
-    async fn before_images_of(&self, member: Member, question: Question<'_>) -> Result<Answer> {
+    async fn before_images_of(&self, source: Source, question: Question<'_>) -> Result<Answer> {
         let (mut all, mut members, mut range) = (Images::default(), None, question.range.clone());
         loop {
             let keys =
@@ -546,8 +566,12 @@ impl Snapshot {
                 _ => range.clone(),
             };
             let (end, tree) = (asked.high.clone(), question.tree);
-            let request = Request::BeforeImages { cut: self.cut, tree, range: asked, keys };
-            let reply = self.ask(member, &request).await?;
+            let inquiry = Inquiry { cut: self.cut, tree, range: asked, keys };
+            let (member, asked, request) = match source {
+                Source::Member(member) => (member, member, Request::BeforeImages(inquiry)),
+                Source::ReplicaOf(it) => (it, self.id.opener, Request::BeforeImagesOf(it, inquiry)),
+            };
+            let reply = self.ask(asked, &request).await?;
             let Reply::BeforeImages { page, predecessors } = reply else {
                 panic!("BeforeImages got another's reply")
             };
@@ -563,6 +587,12 @@ impl Snapshot {
             }
         }
     }
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Member(Member),
+    ReplicaOf(Member),
 }
 
 #[derive(Clone, Copy)]
@@ -615,6 +645,18 @@ mod tests {
     fn a_loan_of_some_trees_keeps_its_bytes() {
         let member = Member { node: conclave_types::NodeId(1), incarnation: Incarnation(2) };
         assert_eq!(codec::encode(&Request::BorrowTrees((member, 3), Vec::new())), [10, 1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn requests_for_before_images_keep_their_bytes() {
+        let member = Member { node: conclave_types::NodeId(1), incarnation: Incarnation(2) };
+        let (cut, tree) = (Era(5), TreeId::ROOT);
+        let inquiry = || Inquiry { cut, tree, range: KeyRange::new(b"a", b"b"), keys: Vec::new() };
+        let bytes = [&[5][..], &codec::encode(&tree), b"\x01a\x01b\0"].concat();
+        assert_eq!(codec::encode(&Request::BeforeImages(inquiry())), [&[3], &bytes[..]].concat());
+        assert_eq!(codec::encode(&[Request::Ship(4), Request::Unsubscribe]), [11, 4, 12]);
+        let of_dead = codec::encode(&Request::BeforeImagesOf(member, inquiry()));
+        assert_eq!(of_dead, [&[13, 1, 2], &bytes[..]].concat());
     }
 
     #[test]

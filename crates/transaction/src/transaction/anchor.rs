@@ -51,7 +51,11 @@ impl Anchor {
 impl Transaction {
     /// Its reads so far agree with the anchor if the next `confirm` succeeds.
     pub async fn set_anchor(&mut self) -> Result<()> {
-        let snapshot = self.snapshot_of_reads().await?.0;
+        let mut snapshot = self.snapshot_of_reads().await?.0;
+        if !self.is_bulk_transaction() {
+            snapshot = snapshot.outlasting_deaths();
+            self.attempt.snapshot.iter_mut().for_each(|own| *own = snapshot.clone());
+        }
         self.anchor =
             Some(Anchor { snapshot, attempts: 0, is_imported: false, trees: BTreeSet::new() });
         Ok(())
@@ -64,12 +68,8 @@ impl Transaction {
         else {
             return Ok(false);
         };
-        self.anchor = Some(Anchor {
-            snapshot: snapshot.into(),
-            attempts: 0,
-            is_imported: true,
-            trees: BTreeSet::new(),
-        });
+        self.anchor =
+            Some(Anchor { snapshot, attempts: 0, is_imported: true, trees: BTreeSet::new() });
         Ok(true)
     }
 

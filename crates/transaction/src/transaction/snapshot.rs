@@ -21,7 +21,7 @@ impl PartialEq for KeptSnapshot {
 }
 
 impl KeptSnapshot {
-    /// The same, for a reader that no later one would do for. It is lost only if it asks for what a dead member has written.
+    /// The same, for a reader that no later one would do for. It is lost only if it asks for before-images that have died.
     pub fn outlasting_deaths(&self) -> Self {
         Self(self.0.outlasting_deaths())
     }
@@ -76,7 +76,9 @@ impl Transaction {
         let runtime = &self.database.0.runtime;
         let anchor =
             self.anchor.as_mut().map_or(Ok(None), |it| it.snapshot_for_attempt(runtime))?;
-        self.move_onto(anchor).await
+        self.move_onto(anchor).await?;
+        self.attempt.snapshot = self.attempt.snapshot.as_ref().map(Snapshot::for_report);
+        Ok(())
     }
 
     /// Onto a new snapshot, unless one is `given`.

@@ -1,6 +1,7 @@
 //! Transactions on simulated clusters.
 
 mod fairness;
+mod replicas;
 mod rows;
 mod rules;
 mod snapshots;

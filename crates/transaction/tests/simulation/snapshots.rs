@@ -32,8 +32,14 @@ impl Rig {
         snapshot_memory_bytes: usize,
         snapshot_spill_bytes: u64,
     ) -> (Self, impl Sized) {
-        let settings =
-            Settings { snapshot_memory_bytes, snapshot_spill_bytes, ..Settings::small() };
+        // Their spills would be counted with the members' own.
+        let replicas_after = Duration::MAX;
+        let settings = Settings {
+            snapshot_memory_bytes,
+            snapshot_spill_bytes,
+            replicas_after,
+            ..Settings::small()
+        };
         let cluster = testing::start(world, 2, settings, |_, database| async { database }).await;
         let databases = vec![cluster.next_life(1).await.layers, cluster.next_life(2).await.layers];
         let trees = [create_tree(&databases[0]).await, create_tree(&databases[1]).await];

@@ -107,7 +107,10 @@ impl Keeping {
             let Some(oldest) = state.open.values().map(|open| open.first_era).min() else { return };
             self.runtime.probe("snapshot: given up for lack of memory");
             let going = state.open.extract_if(.., |_, open| open.first_era == oldest);
-            state.too_old.extend(going.map(|(id, _)| id));
+            for (id, _) in going {
+                state.too_old.insert(id);
+                state.subscriptions.get_mut(&id.opener).into_iter().for_each(|it| it.spoil());
+            }
             self.publish(state);
         }
     }

@@ -7,7 +7,7 @@
 //!   which snapshots are open. Its clock is beyond their cuts, as it has heard every member's since.
 //! - A member that **drains** sends its before-images to an heir. Once it can write to no disk, so that
 //!   no later commit of its own can ever be seen, it tells the heir to speak for it.
-//! - A member that **dies** takes them along, and its snapshots are lost.
+//! - A member that **dies** takes them along, and its own snapshots are lost. For the others there are replicas (`replica`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,24 +48,23 @@ pub struct Handover {
     filed: u64,
 }
 
-impl Open {
+impl Keeping {
     /// One whose rounds of opening this member has had no part in.
-    fn adopted(coverage: Coverage, first_era: Era) -> Self {
-        let predecessors = Vec::new();
-        Self {
+    pub(super) fn adopted(&self, coverage: Coverage, first_era: Era) -> Open {
+        Open {
+            since: self.runtime.now(),
+            wants_replicas: false,
             members_since: Epoch(0),
             coverage,
             first_era,
             cut: None,
             released: true,
-            predecessors,
+            predecessors: Vec::new(),
         }
     }
-}
 
-impl Keeping {
     /// Stands for all the snapshots that were open when this member joined, until it knows them.
-    fn unknown_snapshots(&self) -> SnapshotId {
+    pub(super) fn unknown_snapshots(&self) -> SnapshotId {
         SnapshotId { opener: self.membership.me(), number: 0 }
     }
 
@@ -84,7 +83,7 @@ impl Keeping {
     /// Must precede the first commit.
     pub(super) fn start_adoption(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        state.open.insert(self.unknown_snapshots(), Open::adopted(Coverage::All, Era(0)));
+        state.open.insert(self.unknown_snapshots(), self.adopted(Coverage::All, Era(0)));
         self.publish(&mut state);
         self.runtime.spawn(self.clone().adopt());
     }
@@ -102,7 +101,7 @@ impl Keeping {
                 for Listing { id, coverage, first_era } in
                     listed.into_iter().filter(|_| has_kept_all)
                 {
-                    state.open.entry(id).or_insert_with(|| Open::adopted(coverage, first_era));
+                    state.open.entry(id).or_insert_with(|| self.adopted(coverage, first_era));
                 }
                 self.publish(state);
                 if !state.open.values().any(is_adopted) {
@@ -121,7 +120,7 @@ impl Keeping {
         replies.into_iter().flat_map(listings).collect()
     }
 
-    async fn ask(&self, member: Member, request: Request) -> Reply {
+    pub(super) async fn ask(&self, member: Member, request: Request) -> Reply {
         let message = codec::encode(&(self.unknown_snapshots(), request));
         match self.membership.mesh().call(member, Channel::Transaction, &message).await {
             Ok(reply) => codec::decode(&reply).expect("a member sends only replies"),
@@ -187,7 +186,7 @@ impl Database {
                 heir: keeping.choose_heir(state)?,
                 filed: state.filed,
             };
-            (handover, state.before_images.copy_all())
+            (handover, state.before_images.copy_since(Era(0)))
         };
         let send = async |arrivals| {
             matches!(keeping.ask(handover.heir, Request::Inherit(arrivals)).await, Reply::Done)
