@@ -4,23 +4,26 @@
 //! busy member, and the next waits until that one has its pages. Only members without any work are given some side by side,
 //! and no more of them than there are other homes. Groups that come to be used together
 //! get one home in the same interval. A home whose pages keep coming and going loses its groups to the hub,
-//! unless as many moved while all was gathered, and those stay there for longer each time. Of a divided group the first
-//! fight takes only that home's ranges, and no home is judged while it settles.
+//! unless as many moved while all was gathered, and those stay there for longer each time. Of a divided group a
+//! fight takes only that home's ranges, until half of the homes have lost theirs.
+//!
+//! After a move the old home still has calls in its queue, which take the pages back. So neither end is judged for a while.
+//! The hub never is: it has nobody to give its rows back to, and its pages move with those of another home.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use conclave_runtime::Runtime;
-use conclave_transaction::TreeId;
+use conclave_transaction::{SampledRow, TreeId};
 use conclave_tree::Side;
-use conclave_types::Member;
+use conclave_types::{KeyRange, Member};
 use serde::{Deserialize, Serialize};
 
 use super::divider::Grain;
 use super::groups::Group;
 use super::hot::Verdict;
 use super::judge::Load;
-use super::map::Map;
+use super::map::{Map, Ranges};
 use crate::Settings;
 
 /// Traffic must have lasted for so many intervals before anything is moved for it.
@@ -29,7 +32,7 @@ const INTERVALS_OF_WATCHING: u64 = 8;
 const INTERVALS_OF_A_MOVE: Range<u64> = 3..10;
 const MOVES_AT_ONCE_MAX: usize = 4;
 const INTERVALS_OF_FIGHTING: u32 = 3;
-/// A home that is still fetching the pages of a move is not judged for so many.
+/// The two ends of a move are not judged for so many.
 const INTERVALS_OF_GRACE: u64 = 16;
 const INTERVALS_OF_REST: u64 = 120;
 const REST_DOUBLINGS: u32 = 5;
@@ -120,7 +123,11 @@ pub(super) struct Planner {
     moves: BTreeMap<Member, Move>,
     /// For how many intervals each home's pages have been coming and going.
     fighting: BTreeMap<Member, u32>,
+    /// When each member was last an end of a move, within the grace.
+    moved_at: BTreeMap<Member, u64>,
     rests: BTreeMap<TreeId, Rest>,
+    /// The ranges that each lost fight has sent back to the hub.
+    taken_back: Vec<(Vec<(TreeId, KeyRange)>, Rest)>,
     /// The pages that came and went in an interval, on all members, while the hub was the only home. A running average.
     usual_churn: f64,
     pub shown: Vec<PlacedGroup>,
@@ -137,8 +144,16 @@ struct Move {
 struct Rest {
     until: u64,
     count: u32,
-    /// Some of its ranges have been taken back, and a further fight before this takes all.
-    warned_until: u64,
+}
+
+impl Rest {
+    fn begin(&mut self, now: u64) {
+        self.until = now + rest_after(&mut self.count);
+    }
+
+    fn is_remembered(self, now: u64) -> bool {
+        now < self.until + (INTERVALS_OF_REST << REST_DOUBLINGS)
+    }
 }
 
 impl Scene<'_> {
@@ -218,7 +233,8 @@ impl Planner {
         if map.is_empty() && scene.is_calm {
             self.usual_churn += (1.0 - CHURN_FADING) * (total - self.usual_churn);
         }
-        let is_unusual = total > self.usual_churn * UNUSUAL_CHURN;
+        let (now, is_unusual) = (self.intervals, total > self.usual_churn * UNUSUAL_CHURN);
+        self.moved_at.retain(|_, at| now < *at + INTERVALS_OF_GRACE);
         let fights = |home: &Member| {
             let has_ranges = map.divided.values().any(|it| it.values().any(|it| it == *home));
             let most = if has_ranges {
@@ -226,8 +242,8 @@ impl Planner {
             } else {
                 PAGES_PER_TRANSACTION_MAX
             };
-            let settles = |it: &Move| self.intervals < it.began + INTERVALS_OF_GRACE;
-            !self.moves.get(home).is_some_and(settles)
+            *home != scene.hub
+                && !self.moved_at.contains_key(home)
                 && scene
                     .loads
                     .get(home)
@@ -235,8 +251,8 @@ impl Planner {
         };
         let longer = |home| (home, self.fighting.get(&home).map_or(1, |intervals| intervals + 1));
         self.fighting = map.homes().into_iter().filter(fights).map(longer).collect();
-        let (now, longest) = (self.intervals, INTERVALS_OF_REST << REST_DOUBLINGS);
-        self.rests.retain(|_, rest| now < rest.warned_until.max(rest.until + longest));
+        self.rests.retain(|_, rest| rest.is_remembered(now));
+        self.taken_back.retain(|(_, rest)| rest.is_remembered(now));
         let losers = self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING);
         for home in Vec::from_iter(losers.map(|it| *it.0)) {
             tracing::info!(%home, pages = total, usual = self.usual_churn, "gathering its tables, as their pages keep moving");
@@ -247,22 +263,27 @@ impl Planner {
     /// One fight may be chance, and must not cost the homes of all other ranges their work.
     fn take_back(&mut self, home: Member, map: &mut Map, scene: &Scene) {
         let (now, trees) = (self.intervals, map.trees_of(home));
-        let is_warned = |tree| self.rests.get(tree).is_some_and(|it| now < it.warned_until);
-        let is_spared = !trees.iter().any(is_warned)
-            && trees.iter().any(|tree| map.divided.contains_key(tree))
-            && map.homes().iter().filter(|&&it| it != scene.hub).count() > 1;
-        if is_spared {
+        let own = |(&tree, homes): (&TreeId, &Ranges<Member>)| {
+            Vec::from_iter(homes.iter().filter(|it| it.1 == home).map(|it| (tree, it.0)))
+        };
+        let ranges = Vec::from_iter(map.divided.iter().flat_map(own));
+        let losers = self.taken_back.iter().filter(|(_, rest)| now < rest.until).count();
+        let others = map.homes().iter().filter(|&&it| it != scene.hub && it != home).count();
+        if !ranges.is_empty() && losers < others {
             scene.runtime.probe("placement: only the ranges that were fought over were taken back");
-            for &tree in &trees {
-                self.rests.entry(tree).or_default().warned_until = now + INTERVALS_OF_REST;
-            }
+            let is_again = |(tree, keys): &(TreeId, KeyRange)| {
+                ranges.iter().any(|it| it.0 == *tree && it.1.overlaps(keys))
+            };
+            let earlier = self.taken_back.extract_if(.., |it| it.0.iter().any(is_again));
+            let mut rest = earlier.map(|it| it.1).max_by_key(|it| it.count).unwrap_or_default();
+            rest.begin(now);
+            self.taken_back.push((ranges, rest));
             self.fighting.remove(&home);
             return map.replace(home, scene.hub);
         }
         scene.runtime.probe("placement: a home that was fought over was given up");
         for &tree in trees.iter().filter(|&&it| scene.trees.is_hot(it)) {
-            let rest = self.rests.entry(tree).or_default();
-            rest.until = now + rest_after(&mut rest.count);
+            self.rests.entry(tree).or_default().begin(now);
         }
         map.retain(|tree| !trees.contains(&tree));
     }
@@ -293,15 +314,20 @@ impl Planner {
                 vec![lot(scene.hub, 1.0)]
             }
             (_, Grain::Divided(division, shares)) => {
-                let homes =
-                    division.landmarks.iter().map(|it| map.home_of(it.tree, &it.key, Side::At));
-                homes
-                    .zip(shares)
-                    .map(|(home, &share)| lot(home.unwrap_or(scene.hub), share))
-                    .collect()
+                let part = |(row, &share): (&SampledRow, _)| {
+                    let home = map.home_of(row.tree, &row.key, Side::At).unwrap_or(scene.hub);
+                    let lot = lot(home, share);
+                    Lot { may_move: lot.may_move && !self.is_resting(row), ..lot }
+                };
+                division.landmarks.iter().zip(shares).map(part).collect()
             }
             _ => vec![lot(self.unite(group, map, scene), 1.0)],
         }
+    }
+
+    fn is_resting(&self, row: &SampledRow) -> bool {
+        let resting = self.taken_back.iter().filter(|(_, rest)| self.intervals < rest.until);
+        resting.flat_map(|it| &it.0).any(|it| it.0 == row.tree && it.1.contains(&row.key))
     }
 
     /// The home of all the group's trees: where most of its work is now. Ranges go back to the hub.
@@ -369,6 +395,7 @@ impl Planner {
                 tracing::info!(%from, %to, count = moved, share = given / load, "moving tables or ranges to another home");
                 self.moves
                     .insert(to, Move { began: self.intervals, is_under_way: true, settles: 0 });
+                self.moved_at.extend([from, to].map(|end| (end, self.intervals)));
                 return;
             }
         }

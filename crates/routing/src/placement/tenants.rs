@@ -198,22 +198,40 @@ fn tenants_that_come_to_pay_each_other_are_gathered_within_a_second() {
 }
 
 #[test]
-fn one_fight_takes_back_only_the_ranges_of_its_home_and_a_second_takes_all() {
+fn a_fight_takes_back_only_the_ranges_of_its_home_until_half_of_the_homes_have_lost_one() {
     simulate(0..2, |world| async move {
         let mut rig = Rig::new(&world, Map::default());
-        rig.run(20, TENANTS);
-        let homes = rig.map.homes();
-        rig.fighters = vec![member(3)];
+        rig.run(25, TENANTS);
+        let (before, homes) = (rig.map.clone(), rig.map.homes());
+        rig.fighters = vec![member(3), member(4)];
         rig.run(1, TENANTS);
-        assert!(rig.map.homes().len() + 1 >= homes.len(), "{:?}", rig.map.homes());
         rig.fighters.clear();
+        rig.run(20, TENANTS);
+        let rows = (0..2000).map(|_| rig.payment(TENANTS, rig.tenant(TENANTS)).rows.remove(0));
+        let (mut rows, home) = (Vec::from_iter(rows), |map: &Map, it: &SampledRow| {
+            map.home_of(it.tree, &it.key, Side::At)
+        });
+        rows.retain(|row| [3, 4].map(member).contains(&home(&before, row).unwrap()));
+        let resting = rows.iter().filter(|row| home(&rig.map, row) == Some(member(1))).count();
+        assert!(resting > rows.len() * 4 / 5, "{resting} of {}", rows.len());
+        assert!(rig.map.homes().len() + 2 >= homes.len(), "{:?}", rig.map.homes());
+        rig.run(30, TENANTS);
+        assert!(rig.map.homes() == homes && rig.measure(TENANTS).0 < 0.2);
+        rig.fighters = homes;
         rig.run(5, TENANTS);
-        assert_eq!(rig.map.homes(), homes);
-        rig.fighters = vec![member(4)];
-        rig.run(1, TENANTS);
         assert!(rig.map.is_empty());
     })
     .assert_reached(&["placement: only the ranges that were fought over were taken back"]);
+}
+
+#[test]
+fn a_hub_whose_backlog_takes_pages_back_keeps_dealing_ranges_out() {
+    simulate(0..2, |world| async move {
+        let mut rig = Rig::new(&world, Map::default());
+        rig.fighters = vec![member(1)];
+        rig.run(30, TENANTS);
+        assert!(rig.measure(TENANTS).0 < 0.17);
+    });
 }
 
 #[test]
