@@ -47,6 +47,10 @@ impl Demand {
         }
     }
 
+    pub fn is_raised(&self) -> bool {
+        self.target() > *self.limits.start()
+    }
+
     pub fn target(&self) -> usize {
         let (least, most) = self.limits.clone().into_inner();
         match self.current.has_lost_spares || self.previous.has_lost_spares {

@@ -10,7 +10,7 @@
 //! | `latches`, `latched`, `leaf`, `edit`, `split`, `border` | reading and changing leaves |
 //! | `marks` | copying a leaf's rows for a run, and then removing them |
 //! | `upkeep` | posting splits to parents, and merging |
-//! | `space`, `spares` | free pages |
+//! | `space`, `spares`, `recycle` | free pages |
 //! | `repair` | doing without lost pages that hold no rows |
 //! | `registry`, `roots`, `builder`, `destroy`, `check` | making, filling, freeing and verifying whole trees |
 //!
@@ -61,6 +61,7 @@ mod marks;
 mod muster;
 mod node;
 mod pursuit;
+mod recycle;
 mod registry;
 mod repair;
 mod roots;

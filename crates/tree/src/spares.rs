@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_pages::{Claim, Error as PagesError, Mode, PageId, Version, WriteLatch};
+use conclave_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -32,6 +33,12 @@ const VISITS_PER_POOL: usize = 3;
 
 /// Demand may fill one in this many of the cache's frames with spares.
 const CACHE_PER_SPARE: u64 = 32;
+
+/// It keeps freed pages for up to so many times its demand, and while its ledger is not about to be crowded.
+const DEMANDS_KEPT: usize = 4;
+const BATCHES_KEPT_MAX: usize = LEDGER_BATCHES_MAX * 7 / 16;
+/// So many batches that are used up are worth a visit of the space page.
+const BATCHES_RETIRED_TOGETHER: usize = LEDGER_BATCHES_MAX / 16;
 
 #[derive(Clone, Copy)]
 struct Spare {
@@ -85,6 +92,8 @@ pub(crate) struct Pool {
     reserve_target: usize,
     state: Mutex<PoolState>,
     running_low: Notify,
+    /// The trunk in the ledger that merges are filling, and that the pool does not have yet (`recycle`).
+    pub open_trunk: tokio::sync::Mutex<Option<PageId>>,
 }
 
 struct PoolState {
@@ -148,7 +157,22 @@ impl Pool {
             reserve_target: settings.reserve_pages,
             state: Mutex::new(state),
             running_low: Notify::new(),
+            open_trunk: None.into(),
         }
+    }
+
+    /// Whether it would soon use more. One that has no batch may have yet to adopt its ledger.
+    pub fn wants_freed_pages(&self, now: Instant, is_forced: bool) -> bool {
+        let mut state = self.state.lock();
+        state.demand.advance_to(now);
+        (state.demand.is_raised() || is_forced)
+            && state.cold.len() < DEMANDS_KEPT * state.demand.target()
+            && (1..BATCHES_KEPT_MAX).contains(&state.unspent.len())
+    }
+
+    fn has_many_to_retire(&self) -> bool {
+        self.state.lock().unspent.values().filter(|&&it| it == 0).count()
+            >= BATCHES_RETIRED_TOGETHER
     }
 
     /// Whether a split, even of a root, would find its pages at once.
@@ -197,7 +221,7 @@ impl Pool {
         spare.is_some()
     }
 
-    fn add_batch(&self, batch: Batch, pages: &[PageId], blank: &Range<u64>) {
+    pub fn add_batch(&self, batch: Batch, pages: &[PageId], blank: &Range<u64>) {
         let mut state = self.state.lock();
         state.unspent.insert(batch, pages.len());
         for &page in pages {
@@ -310,6 +334,8 @@ impl Forest {
             self.mark_blank_spares_free().await
         } else if self.0.pool.state.lock().cold.is_empty() {
             self.take_batch(filler, wanted).await
+        } else if self.0.pool.has_many_to_retire() {
+            self.retire_batches(&mut self.claim()).await
         } else {
             return self.warm_spares().await;
         };

@@ -14,7 +14,6 @@ use tokio::sync::Notify;
 use crate::announce::{Boundary, News};
 use crate::latches::{Changes, Latches};
 use crate::node::{Node, Shape, child_value};
-use crate::space::{SPACE_PAGE, Space, Stored};
 use crate::{Error, Forest, Latched, Needs, Result, Side, Supplies, Want, Write, change};
 
 /// A node that shrinks below this is offered to its neighbours.
@@ -83,6 +82,10 @@ impl Forest {
         self.0.chores.is_bystander.store(is_bystander, Ordering::Relaxed);
     }
 
+    pub(crate) fn is_bystander(&self) -> bool {
+        self.0.chores.is_bystander.load(Ordering::Relaxed)
+    }
+
     pub(crate) async fn do_chores(self) {
         loop {
             self.0.chores.added.notified().await;
@@ -121,7 +124,7 @@ impl Forest {
         posts.reverse();
         posts.sort_by(|one, other| one.0.cmp(&other.0));
         posts.dedup_by(|one, other| one.0 == other.0);
-        if self.0.chores.is_bystander.load(Ordering::Relaxed) {
+        if self.is_bystander() {
             posts.retain(|&(_, right)| self.pages().read(right).is_some());
         }
         posts.retain(|_| !self.0.runtime.buggify("tree: a split is not posted"));
@@ -216,7 +219,7 @@ impl Forest {
         let mut wants = merge_wants(boundary);
         self.acquire(claim, &mut wants).await?;
         let pages = wants.map(|want| want.near.expect("acquire finds every want's page"));
-        let [left, right, parent] = pages;
+        let [left, right, _] = pages;
         // The space page is wanted by every instance, so it is fetched only for a real merge.
         let is_due =
             |latches: &Latches, _: &mut Changes| Merge::plan(latches, &wants, cause).is_some();
@@ -224,13 +227,9 @@ impl Forest {
             return Ok(());
         }
         let merge = |latches: &Latches, changes: &mut Changes| {
-            let underfull = Merge::plan(latches, &wants, cause)?.write(pages, changes);
-            let mut space = Space::of(latches.body(SPACE_PAGE));
-            space.free(right, self.0.settings.batch_pages, changes);
-            space.write(SPACE_PAGE, changes);
-            Some(underfull)
+            Some(Merge::plan(latches, &wants, cause)?.write(pages, changes))
         };
-        if let Some(more) = self.rewrite(claim, &[SPACE_PAGE, left, right, parent], merge).await? {
+        if let Some(more) = self.rewrite_and_free(claim, (&pages, right), merge).await? {
             self.0.runtime.probe("tree: two nodes were merged");
             self.announce(News::Joined { boundary: boundary.clone(), left, right });
             more.into_iter().for_each(|boundary| self.0.chores.merge(boundary, Cause::Idleness));
