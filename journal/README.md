@@ -1053,6 +1053,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [973. Moving in while the source runs](decisions/973-moving-in-while-it-runs.md)
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
+- [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
+- [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
+- [1102. Freed pages stay with their home](decisions/1102-freed-pages-stay-with-their-home.md)
 - [933. Inserts that are deferred with their updates](decisions/933-deferred-inserts.md)
 - [940. Repairs leave the heir's link to the payments](decisions/940-repairs-leave-the-link-to-payments.md)
 - [941. A slow pair's pages are off-loaded](decisions/941-a-slow-pairs-pages-are-off-loaded.md)

@@ -3,6 +3,8 @@
 //! Otherwise all members keep the same filters and blocks, and the cluster has the memory of one. Each member works the
 //! ranges out for itself, from the manifests and from what the hub has heard of everybody's memory. While two disagree,
 //! some look-ups cost more reads. No answer depends on it.
+//!
+//! A home that looks ahead for itself reads for nobody else, and keeps the filters of its own rows first.
 
 use conclave_transaction::Readers;
 use conclave_types::{KeyRange, Member};
@@ -43,7 +45,9 @@ impl Compactor {
     pub(crate) fn choose_readers(&self, lineup: &mut Lineup, memories: &[(Member, u64)]) {
         let (database, me) = (self.database(), self.database().me());
         let most = memories.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        lineup.review(memories.iter().filter(|it| it.1 >= most / 2).map(|it| it.0).collect());
+        let is_fit =
+            |it: &&(Member, u64)| it.1 >= most / 2 && !self.router.looks_ahead_itself(it.0);
+        lineup.review(memories.iter().filter(is_fit).map(|it| it.0).collect());
         if memories.is_empty() && lineup.members.len() >= 2 {
             // The hub is changing. Nobody is known to answer, and the filters stay where they are.
             return database.set_readers(Readers::default());
@@ -60,15 +64,19 @@ impl Compactor {
         manifests.sort_by_cached_key(|(_, manifest)| manifest.levels.bytes());
         for (tree, manifest) in manifests {
             bytes += manifest.levels.bytes();
+            let at_home = self.router.looks_ahead_itself(me).then(|| {
+                let own = self.router.own_ranges(tree).into_iter();
+                own.reduce(|all, next| all.joined_with(&next)).unwrap_or(KeyRange::new(&[], &[]))
+            });
             if members.len() < 2 || (bytes <= most / PARTS_OF_MEMORY && !is_forced) {
-                manifest.levels.set_own_keys(None);
+                manifest.levels.set_own_keys(at_home);
                 continue;
             }
             let borders = manifest.levels.borders(members.len());
             let border = |at: usize| borders.get(at).map_or(KeyRange::END, |key| &key[..]);
             let range_of =
                 |at: usize| KeyRange::new(at.checked_sub(1).map_or(&[], border), border(at));
-            let own = members.iter().position(|&it| it == me).map(range_of);
+            let own = at_home.or_else(|| members.iter().position(|&it| it == me).map(range_of));
             manifest.levels.set_own_keys(Some(own.unwrap_or(KeyRange::new(&[], &[]))));
             if is_short || is_forced || bytes / TIMES_ALL_MEMORY <= most * members.len() as u64 {
                 readers.borders.insert(tree, borders);

@@ -114,6 +114,12 @@ impl Router {
         self.placement.is_hot(tree)
     }
 
+    /// Whether that home reads the runs ahead for its chains, so that their origins need not.
+    #[inline]
+    pub fn looks_ahead_itself(&self, home: Member) -> bool {
+        self.placement.looks_ahead_itself(home)
+    }
+
     /// Whether small transactions are likely to be using the tree all the time.
     pub fn is_busy(&self, tree: TreeId) -> bool {
         self.placement.is_hot(tree) || self.database.committer().is_busy()

@@ -8,7 +8,7 @@ use conclave_types::key_head;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::findings::Findings;
+use crate::findings::{Findings, Looker};
 use crate::rows::end_of_prefix;
 use crate::{Database, Direction, KeyBuffer};
 
@@ -62,7 +62,7 @@ pub(crate) struct Touch {
     intent: Intent,
     pub extent: Extent,
     #[serde(skip)]
-    near: Option<PageId>,
+    pub near: Option<PageId>,
 }
 
 /// What is read at the place of a touch, and so what the runs should be asked for.
@@ -240,16 +240,24 @@ impl Database {
     pub fn look_ahead<'a>(&self, sets: impl IntoIterator<Item = &'a mut AccessSet>) {
         let has_runs = self.has_runs();
         for set in sets.into_iter().filter(|_| has_runs) {
-            set.unsettled = set.findings.settle_all(self, &set.touches);
+            set.unsettled = set.findings.settle_all(self, &set.touches, Looker::Origin);
         }
     }
 
-    /// Adds what [`Self::look_ahead`] has left open, from a proxy or the disks.
-    pub async fn read_ahead(&self, set: &mut AccessSet) {
-        let touches = Vec::from_iter(set.unsettled.drain(..).map(|at| &set.touches[at]));
-        if !touches.is_empty() {
-            set.findings.fetch(self, touches, &set.indexes).await;
+    /// The same where the leaves are, which decide most rows of a warm tree.
+    pub fn look_ahead_at_home(&self, sets: &mut [AccessSet]) {
+        for set in sets {
+            set.unsettled = set.findings.settle_all(self, &set.touches, Looker::Home);
         }
+    }
+
+    /// Adds what [`Self::look_ahead`] has left open, from proxies or the disks, in one wave.
+    pub async fn read_ahead(&self, sets: &mut [AccessSet]) {
+        let fetches = sets.iter_mut().filter(|set| set.needs_reads()).map(|set| {
+            let touches = Vec::from_iter(set.unsettled.drain(..).map(|at| &set.touches[at]));
+            set.findings.fetch(self, touches, &set.indexes)
+        });
+        futures::future::join_all(Vec::from_iter(fetches)).await;
     }
 
     /// Notes in each set where its leaves are, and has the processor load them. It waits for nothing.

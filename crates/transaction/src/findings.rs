@@ -154,18 +154,38 @@ pub(crate) enum Lack {
     Read,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Looker {
+    /// It cannot tell which few rows of a warm tree the leaves lack, and so reads none.
+    Origin,
+    Home,
+}
+
 impl Findings {
     /// Becomes what memory says of `touches`. Returns the indexes of those that are worth a [fetch](Self::fetch).
-    pub fn settle_all(&mut self, database: &Database, touches: &[Touch]) -> Vec<usize> {
+    pub fn settle_all(
+        &mut self,
+        database: &Database,
+        touches: &[Touch],
+        looker: Looker,
+    ) -> Vec<usize> {
         self.0.clear();
-        if database.has_runs() { self.settle_more(database, touches) } else { Vec::new() }
+        if database.has_runs() { self.settle_more(database, touches, looker) } else { Vec::new() }
     }
 
-    fn settle_more(&mut self, database: &Database, touches: &[Touch]) -> Vec<usize> {
+    fn settle_more(
+        &mut self,
+        database: &Database,
+        touches: &[Touch],
+        looker: Looker,
+    ) -> Vec<usize> {
         let mut unsettled = Vec::new();
         for (index, touch) in touches.iter().enumerate().take(TOUCHES_MAX) {
             let is_warm = || database.0.meters.lookups.is_warm(touch.tree);
-            if matches!(touch.extent, Extent::Row) && is_warm() {
+            if matches!(touch.extent, Extent::Row)
+                && is_warm()
+                && (looker == Looker::Origin || touch.is_decided_here(database))
+            {
                 continue;
             }
             let lack = self.settle(database, touch);
@@ -215,7 +235,7 @@ impl Findings {
             self.fetch_wave(database, touches).await;
             let rows = self.rows_behind(indexes);
             let rows = rows.touches().as_slice();
-            let open = self.settle_more(database, rows);
+            let open = self.settle_more(database, rows, Looker::Origin);
             if !open.is_empty() {
                 database.0.runtime.probe("transaction: an index entry was followed to its row");
                 self.fetch_wave(database, open.into_iter().map(|at| &rows[at]).collect()).await;
@@ -285,7 +305,7 @@ impl Findings {
 
 impl Touch {
     pub(crate) fn is_decided_here(&self, database: &Database) -> bool {
-        let want = Want::new(self.tree, &self.key, Side::At, Mode::Shared);
+        let want = Want::new(self.tree, &self.key, Side::At, Mode::Shared).near(self.near);
         let decides = |leaf: &Leaf| matches!(Entry::of(leaf, &self.key), Entry::Decided(_));
         matches!(self.extent, Extent::Row) && database.0.forest.read(want, decides) == Some(true)
     }

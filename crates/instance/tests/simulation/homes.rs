@@ -220,6 +220,67 @@ fn each_ledger_gets_a_home_that_commits_and_flushes_it_until_they_are_used_toget
     .assert_reached(&["sequences: followed the traffic"]);
 }
 
+/// Each ledger's payments come to read a table of their own that lies in runs.
+async fn homes_read_cold_rows(world: World) {
+    const CARDS: u64 = 1500;
+    let (bank, clients) = Bank::open(&world, false).await;
+    let mut connection = connect(&bank.cluster, 1).await.unwrap();
+    for n in 0..LEDGERS {
+        let schema = format!("CREATE TABLE cards_{n} (id bigint PRIMARY KEY, name text)");
+        let rows = format!(
+            "INSERT INTO cards_{n} SELECT i, md5(i::text) || md5((-i)::text) FROM generate_series(1, {CARDS}) i"
+        );
+        for statement in [schema, rows] {
+            assert_eq!(ask(&mut connection, &statement).await.error, None);
+        }
+        let stack = bank.cluster.stack(1).unwrap();
+        let tree = stack.engine.latest_catalog().table(&format!("cards_{n}")).unwrap().storage_id();
+        // A rival may have come first.
+        _ = stack.compactor.flush(tree).await;
+    }
+    world.within(15 * SECOND, bank.spread_over(LEDGERS)).await;
+    world.sleep(3 * SECOND).await;
+    let counts = || {
+        [
+            "sql: a home read the runs ahead for a chain",
+            "sql: an origin read the runs ahead for a chain",
+        ]
+        .map(|probe| world.probe_count(probe))
+    };
+    let before = counts();
+    let read = async |client: u16| {
+        let (n, instance) = (client % LEDGERS, 1 + client / LEDGERS);
+        let mut connection = connect(&bank.cluster, instance).await.unwrap();
+        let update = format!("UPDATE accounts_{n} SET seen = seen + 1 WHERE id = $1");
+        let query = format!("SELECT length(name)::bigint + id FROM cards_{n} WHERE id = $1");
+        for _ in 0..100 {
+            let card = world.random_in(1..CARDS) as i64;
+            let call =
+                [Statement::new(&update, &[ACCOUNTS as i64]), Statement::new(&query, &[card])];
+            let reply = connection.pipeline(&call).await.unwrap();
+            assert_eq!((reply.error, reply.results.concat().concat()), (None, vec![64 + card]));
+            world.sleep(30 * MILLISECOND).await;
+        }
+    };
+    join_all((0..LEDGERS * LEDGERS).map(&read)).await;
+    let [at_homes, at_origins] = std::array::from_fn(|at| counts()[at] - before[at]);
+    assert!(
+        at_homes > 1000 && at_origins < 100,
+        "origins have read for {at_origins} calls, and homes for {at_homes}"
+    );
+    for n in 0..LEDGERS {
+        let seen = format!("SELECT seen FROM accounts_{n} WHERE id = {ACCOUNTS}");
+        assert_eq!(ask(&mut connection, &seen).await.results, [[[400]]]);
+    }
+    assert_eq!(bank.close(clients).await, [0; 4]);
+}
+
+#[test]
+fn where_all_are_homes_each_reads_the_runs_for_its_own_payments() {
+    simulate(0..2, homes_read_cold_rows);
+    catch_bug_by(Bug("OriginsLookAheadForAll"), &["origins have read"], 0..2, homes_read_cold_rows);
+}
+
 #[test]
 fn ledgers_that_share_a_sequence_keep_one_home_and_status_names_it_first() {
     simulate([0], |world| async move {

@@ -26,6 +26,7 @@
 //! | `groups` | the hub | which trees must have one home |
 //! | `divider`, `survey` | the hub | which of those groups fall into ranges of keys that few transactions cross |
 //! | `planner` | the hub | which home each group or part has |
+//! | `look_ahead` | the hub | which homes read the runs ahead for themselves |
 //! | `succession` | the hub | who stands by for it |
 
 mod divider;
@@ -33,6 +34,7 @@ mod groups;
 mod hot;
 mod judge;
 mod leaf_heat;
+mod look_ahead;
 mod map;
 mod planner;
 mod routes;
@@ -52,10 +54,10 @@ use arc_swap::{ArcSwap, Guard};
 use conclave_cluster::{Membership, Stage};
 use conclave_mesh::Channel;
 use conclave_pages::Lsn;
-use conclave_runtime::{Runtime, Task};
+use conclave_runtime::{Bug, Runtime, Task};
 use conclave_transaction::{AccessSet, Database, Hooks, RowSample};
 use conclave_tree::{Forest, Side, TreeId, Want};
-use conclave_types::{KeyRange, Member, codec};
+use conclave_types::{KeyRange, Level, Member, codec};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -95,6 +97,8 @@ enum Message {
         routes: Routes,
         divided: DividedTrees,
     },
+    /// From the hub, from level 6 on: the homes that look ahead for themselves.
+    LookingAhead(Vec<Member>),
 }
 
 /// The database keeps this as its hooks, so only tasks may keep the database.
@@ -111,6 +115,7 @@ pub(crate) struct Placement {
     /// To be read by [`Self::routes`], and changed by [`Self::change_routes`].
     routes: ArcSwap<Routes>,
     changing: Mutex<()>,
+    looking_ahead: ArcSwap<Vec<Member>>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
     sheds_clients: AtomicBool,
@@ -131,6 +136,7 @@ impl Placement {
             traffic: Traffic::default(),
             routes: ArcSwap::default(),
             changing: Mutex::default(),
+            looking_ahead: ArcSwap::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             sheds_clients: AtomicBool::new(false),
@@ -219,6 +225,11 @@ impl Placement {
         self.routes().trees.is_hot(tree)
     }
 
+    #[inline]
+    pub fn looks_ahead_itself(&self, home: Member) -> bool {
+        self.looking_ahead.load().contains(&home)
+    }
+
     pub fn hot_tree_count(&self) -> usize {
         self.routes().trees.hot.len()
     }
@@ -258,6 +269,7 @@ impl Placement {
     fn receive(&self, from: Member, message: Message) {
         match message {
             Message::Reached(position) => self.forwarder.note_log_position(from, position),
+            Message::LookingAhead(homes) => self.looking_ahead.store(homes.into()),
             Message::Report(report) => self.hear(from, (report, Samples::default())),
             Message::SampledReport(report, samples) => self.hear(from, (report, samples)),
             Message::DividedAnnouncement { durable, mut routes, divided } => {
@@ -430,6 +442,7 @@ impl Placement {
             &self.runtime,
             &self.settings,
         );
+        self.choose_who_looks_ahead(&judge.planner.shown);
         drop(judge);
         self.adopt(self.me, routes.clone());
         let durable = self.forest.pages().durable_position();
@@ -444,6 +457,19 @@ impl Placement {
                 let grain = runtime.aside(async { survey.run(runtime) }).await;
                 placement.judge.lock().divider.adopt(&survey, grain);
             });
+        }
+    }
+
+    fn choose_who_looks_ahead(&self, groups: &[PlacedGroup]) {
+        let (view, last) = (self.membership.view(), self.looking_ahead.load());
+        let homes = match self.runtime.buggify("placement: all look ahead for no reason") {
+            true => view.members.to_vec(),
+            false if self.runtime.planted(Bug("OriginsLookAheadForAll")) => Vec::new(),
+            false => look_ahead::choose(groups, view.on_duty().count(), &last),
+        };
+        if view.level >= Level::V0_6 && !(homes.is_empty() && last.is_empty()) {
+            self.tell_others(&Message::LookingAhead(homes.clone()));
+            self.looking_ahead.store(homes.into());
         }
     }
 
@@ -480,6 +506,13 @@ impl Hooks for Placement {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_list_of_those_who_look_ahead_keeps_its_bytes() {
+        use conclave_types::{Incarnation, NodeId};
+        let home = Member { node: NodeId(2), incarnation: Incarnation(3) };
+        assert_eq!(codec::encode(&Message::LookingAhead(vec![home])), [6, 1, 2, 3]);
+    }
 
     #[test]
     fn fuzz_messages() {

@@ -22,7 +22,6 @@ use conclave_syntax::ast::TransactionControl::{self, Begin, Commit, Start};
 use conclave_transaction::{AccessSet, Intent};
 use conclave_types::{Level, Member, codec};
 use conclave_value::{Context, Type, Value, fuel, timestamp_of};
-use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::{CALLS_MAX, CallForm, CallPart, PortalCall};
@@ -511,6 +510,9 @@ impl Chain {
 
     /// Asks the runs about the rows of all the calls. Returns whether some must also be [read](Self::read_ahead).
     pub(super) fn look_ahead(&mut self, engine: &Engine) -> bool {
+        if !self.takes_predictions_along() && engine.router().looks_ahead_itself(self.home) {
+            return false;
+        }
         let access_sets = self.access_sets();
         engine.database().look_ahead(access_sets.iter_mut());
         access_sets.iter().any(AccessSet::needs_reads)
@@ -518,9 +520,13 @@ impl Chain {
 
     pub(super) async fn read_ahead(&mut self, engine: &Engine, stopwatch: &Stopwatch) {
         engine.database().yield_to_congestion().await;
+        engine.runtime().probe("sql: an origin read the runs ahead for a chain");
         let _waiting = stopwatch.wait(Wait::DiskRead);
-        let unsettled = self.access_sets().iter_mut().filter(|it| it.needs_reads());
-        join_all(Vec::from_iter(unsettled.map(|it| engine.database().read_ahead(it)))).await;
+        engine.database().read_ahead(self.access_sets()).await;
+    }
+
+    fn takes_predictions_along(&self) -> bool {
+        self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count
     }
 
     fn access_sets(&mut self) -> &mut [AccessSet] {
@@ -562,7 +568,7 @@ impl Chain {
             statements: statements.collect(),
         };
         message.clone_from(&ground.introduction);
-        let has_wants = self.burnt.1 > FUEL_OF_CHEAP_KEYS * self.call_count;
+        let has_wants = self.takes_predictions_along();
         if has_wants {
             engine.runtime().probe("sql: a chain took its predictions along");
         }

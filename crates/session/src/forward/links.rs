@@ -15,7 +15,7 @@ use conclave_execute::work::Work;
 use conclave_plan::stop::{Decline, Flow, Stop};
 use conclave_routing::{Chain, Forwarded, Pauses};
 use conclave_runtime::Instant;
-use conclave_transaction::SessionId;
+use conclave_transaction::{AccessSet, SessionId};
 use conclave_types::codec;
 use futures::future::poll_immediate;
 
@@ -142,6 +142,11 @@ impl Runner {
         (place, position): (usize, u32),
         deadline: Instant,
     ) -> Flow<Ending> {
+        let mut fetched = Ok(());
+        if open.looks_ahead && place == open.staged.start && self.stage.look_ahead(open) {
+            script.work.transaction.rewind();
+            fetched = Box::pin(self.stage.read_ahead(forwarded, open, deadline)).await;
+        }
         let Ground { engine, catalog, statements, .. } = &mut self.stage.grounds[open.ground];
         let (call, access_set) = (&mut self.stage.calls[place], &self.stage.access_sets[place]);
         let step =
@@ -157,30 +162,26 @@ impl Runner {
         let work = &mut script.work;
         engine.router().renew_forwarded(&mut work.transaction, forwarded);
         let last_time = work.context.now.max(work.history.latest_time);
-        work.renew(
-            catalog,
-            &open.configuration,
-            if position == 0 { open.occasion.now } else { last_time + 1 },
-        );
+        let now = if position == 0 { open.occasion.now } else { last_time + 1 };
+        work.renew(catalog, &open.configuration, now);
         work.locks =
             TransactionLocks::new(SessionId { pid: open.occasion.pid, origin: forwarded.origin });
         work.locks.principal = open.occasion.locker;
         (work.request.is_chained, work.request.patience) = (true, PATIENCE);
         work.transaction.time_with(forwarded.stopwatch.clone());
         work.transaction.limit_waits(forwarded.wait_limits());
-        work.transaction.take_findings(&forwarded.request[call.findings.clone()]);
+        work.transaction.take_findings(match open.looks_ahead {
+            true => access_set.findings(),
+            false => &forwarded.request[call.findings.clone()],
+        });
         work.history.is_brief = call.is_predicted;
         let is_own = forwarded.origin == engine.database().me();
         work.request.may_be_rerouted = is_own && call.is_predicted;
 
         // Nobody has sent it here, and while it waits for its leaves they may prove to be hot.
-        let (mut fetched, end) = (Ok(()), (forwarded, open.occasion.pid, deadline));
-        if !access_set.is_located() && is_own {
-            let fetch = async {
-                let hub =
-                    engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
-                hub.map_or(Ok(()), |_| Err(Stop::declined(Decline::OtherHome)))
-            };
+        let end = (forwarded, open.occasion.pid, deadline);
+        if !access_set.is_located() && is_own && fetched.is_ok() {
+            let fetch = fetch_or_decline(engine, work, access_set);
             fetched = Box::pin(until(engine, end, fetch)).await;
         }
         let outcome = if let Err(stop) = fetched {
@@ -218,6 +219,11 @@ impl Runner {
             script.work.rest();
         }
     }
+}
+
+async fn fetch_or_decline(engine: &Engine, work: &mut Work, access_set: &AccessSet) -> Flow<()> {
+    let hub = engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
+    hub.map_or(Ok(()), |_| Err(Stop::declined(Decline::OtherHome)))
 }
 
 /// Tells the origin of the call that has stopped.

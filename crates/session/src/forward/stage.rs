@@ -12,14 +12,17 @@ use conclave_execute::work::Work;
 use conclave_plan::catalog::{Catalog, SchemaVersion};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::plan::Plan;
+use conclave_plan::stop::Flow;
+use conclave_profile::Wait;
 use conclave_routing::{Forwarded, GROUP_CALLS};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::AccessSet;
 use conclave_types::{HashMap, codec};
 use conclave_value::{Context, Value};
+use futures::FutureExt;
 use smallvec::SmallVec;
 
-use super::hub::statement_of;
+use super::hub::{statement_of, until};
 use super::message::{Borrowed, ChainHead, Chained, Link, Occasion, Reference, with_session};
 use crate::step::{Arguments, Execute, Prepared, Step};
 
@@ -29,6 +32,8 @@ const MEMORY_SPAN: Duration = Duration::from_secs(1);
 const HEADS_MAX: usize = 8;
 /// The same for the sessions that it has been lent.
 const SESSION_BYTES_MAX: usize = 4 << 20;
+/// So many calls of a chain are staged at once if their rows are read ahead here, since each such wave is a round trip.
+const CALLS_READ_AHEAD: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Stage {
@@ -102,9 +107,16 @@ pub(super) struct OpenChain {
     pub bytes_left: usize,
     /// Its origin has sent its predictions along.
     has_wants: bool,
+    /// Its origin has left the runs to this member.
+    pub looks_ahead: bool,
 }
 
 impl OpenChain {
+    /// How many of its calls are staged at once.
+    fn width(&self) -> usize {
+        if self.looks_ahead { CALLS_READ_AHEAD } else { GROUP_CALLS }
+    }
+
     /// Gives its next call the labels that the `last` has left.
     #[inline]
     pub fn follow(&mut self, last: &Work, has_committed: bool, runtime: &Runtime) {
@@ -154,6 +166,7 @@ impl Stage {
             staged: self.length..self.length,
             staged_count: 0,
             has_wants,
+            looks_ahead: !has_wants && engine.router().looks_ahead_itself(engine.database().me()),
             bytes_left: rest.len() - bytes.len(),
         };
         self.stage_calls(forwarded, &mut chain);
@@ -204,9 +217,29 @@ impl Stage {
         }
     }
 
+    /// Asks the runs about the rows of a chain's staged calls. Returns whether some must also be [read](Self::read_ahead).
+    pub fn look_ahead(&mut self, chain: &OpenChain) -> bool {
+        let sets = &mut self.access_sets[chain.staged.clone()];
+        self.grounds[chain.ground].engine.database().look_ahead_at_home(sets);
+        sets.iter().any(AccessSet::needs_reads)
+    }
+
+    pub async fn read_ahead(
+        &mut self,
+        forwarded: &Forwarded,
+        chain: &OpenChain,
+        deadline: Instant,
+    ) -> Flow<()> {
+        let engine = &self.grounds[chain.ground].engine;
+        engine.runtime().probe("sql: a home read the runs ahead for a chain");
+        let _waiting = forwarded.stopwatch.wait(Wait::DiskRead);
+        let reads = engine.database().read_ahead(&mut self.access_sets[chain.staged.clone()]);
+        until(engine, (forwarded, chain.occasion.pid, deadline), reads.map(Ok)).await
+    }
+
     /// Puts a chain's next calls in the places of those that it has run.
     pub fn advance(&mut self, forwarded: &Forwarded, chain: &mut OpenChain) {
-        assert_eq!(chain.staged.len(), GROUP_CALLS, "the later places may be another chain's");
+        assert_eq!(chain.staged.len(), chain.width(), "the later places may be another chain's");
         self.stage_calls(forwarded, chain);
         self.grounds[chain.ground]
             .engine
@@ -221,7 +254,7 @@ impl Stage {
         let (role, catalog) = (configuration.role.as_ref(), &**catalog);
         let asker = (catalog, catalog.rights_of(role));
         chain.staged.end = chain.staged.start;
-        while !links.is_empty() && chain.staged.len() < GROUP_CALLS {
+        while !links.is_empty() && chain.staged.len() < chain.width() {
             if self.calls.len() == chain.staged.end {
                 self.calls.push(StagedCall::default());
                 self.access_sets.push(AccessSet::default());

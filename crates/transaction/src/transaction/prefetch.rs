@@ -5,7 +5,7 @@ use futures::future::join_all;
 
 use super::Transaction;
 use crate::access_set::Touch;
-use crate::findings::TOUCHES_MAX;
+use crate::findings::{Looker, TOUCHES_MAX};
 use crate::{AccessSet, Manifest, Result, WaitLimits};
 
 impl Transaction {
@@ -16,7 +16,7 @@ impl Transaction {
             return;
         }
         let touches = access_set.touches().as_slice();
-        let unsettled = self.findings.settle_all(&self.database, touches);
+        let unsettled = self.findings.settle_all(&self.database, touches, Looker::Origin);
         if !unsettled.is_empty() {
             let _waiting = self.stopwatch.wait(Wait::DiskRead);
             let unsettled = unsettled.into_iter().map(|at| &touches[at]).collect();
