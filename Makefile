@@ -122,7 +122,7 @@ test-runner: compiler
 	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
 
 # PostgreSQL's own clients drive the tests, and its server is the judge of their answers.
-# Prometheus's own tool judges the metrics and the alerts.
+# Prometheus's own programs judge the metrics, the alerts and the dashboard.
 test-tools:
 	@scripts/require.sh postgresql-client psql --version
 	@scripts/require.sh postgresql pgbench --version
@@ -143,5 +143,7 @@ test-tools:
 		target/python/bin/pip install --quiet 'psycopg>=3.1.8' 'sqlalchemy==2.*' alembic asyncpg 'django==5.*'; }
 	@scripts/debezium.sh target/python/bin/python target/tools/debezium
 	@scripts/require.sh systemd systemd-analyze --version
-	@scripts/promtool.sh target/tools
+	@scripts/unpack.sh target/tools promtool prometheus
+	@scripts/unpack.sh target/tools prometheus
+	@scripts/unpack.sh target/tools prometheus-postgres-exporter
 	@scripts/weed.sh target/tools

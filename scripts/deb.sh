@@ -13,7 +13,7 @@ install -D --strip "$1" "$root/usr/bin/conclave"
 install -D -m 644 -t "$root/lib/systemd/system" "$source"/deploy/conclave-*@.service "$source"/deploy/conclave-disks.target
 sed -i 's|/usr/local/bin/|/usr/bin/|' "$root"/lib/systemd/system/*
 install -D -m 644 -t "$root/usr/share/conclave" \
-    "$source/workload/schema.sql" "$source/deploy/alerts.yml" "$source/deploy/prometheus.yml"
+    "$source/workload/schema.sql" "$source/deploy/alerts.yml" "$source/deploy/prometheus.yml" "$source/deploy/grafana.json"
 install -D -m 644 -t "$root/usr/share/conclave/clients" "$source"/deploy/clients/*
 install -t "$root/usr/share/conclave" "$source/deploy/configure.sh"
 install -D -m 644 -t "$root/usr/share/doc/conclave" "$source/README.md" "$source/CHANGELOG.md"

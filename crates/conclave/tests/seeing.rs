@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use conclave_instance::status::DiskState;
-use conclave_testbed::{Options, Process, Testbed};
+use conclave_testbed::{Options, Process, Testbed, http_get};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
@@ -19,8 +19,26 @@ fn await_readiness(cluster: &Testbed, process: Process, status: u16, reasons: &[
     });
 }
 
+/// One that `make test-tools` has fetched, or else that on the path.
+fn tool(name: &str) -> Command {
+    let fetched = Path::new(ROOT).join("target/tools").join(name);
+    Command::new(if fetched.exists() { fetched } else { name.into() })
+}
+
+/// It is killed when the result is dropped.
+fn keep_running(command: &mut Command) -> impl Drop + use<> {
+    let child = command.spawn().expect("run `make test-tools`");
+    scopeguard::guard(child, |mut it| drop((it.kill(), it.wait())))
+}
+
+/// Returns the server, and its address.
+fn serve(command: &mut Command) -> (impl Drop + use<>, String) {
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    (keep_running(command.arg(format!("--web.listen-address={address}"))), address.to_string())
+}
+
 fn promtool(arguments: &str, input: &str) {
-    let mut command = Command::new(Path::new(ROOT).join("target/tools/promtool"));
+    let mut command = tool("promtool");
     command.args(arguments.split(' ')).current_dir(Path::new(ROOT).join("deploy"));
     let mut child = command.stdin(Stdio::piped()).spawn().expect("run `make test-tools`");
     child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
@@ -151,7 +169,7 @@ fn top_the_metrics_and_status_show_the_load_and_the_faults() {
     std::fs::write(&script, "UPDATE purses SET n = n + 1 WHERE owner = 'mallory'").unwrap();
     let mut pgbench = cluster.client("pgbench", 1);
     pgbench.args(["--no-vacuum", "--client=4", "--time=600", "--rate=300", "--file"]).arg(&script);
-    let _load = scopeguard::guard(pgbench.spawn().unwrap(), |mut it| drop((it.kill(), it.wait())));
+    let _load = keep_running(&mut pgbench);
 
     let frame = cluster.await_until("top shows the load", || {
         let frame: Value =
@@ -204,4 +222,91 @@ fn top_the_metrics_and_status_show_the_load_and_the_faults() {
     let all = scrapes.concat();
     assert!(all.contains("conclave_cluster_disk_state{disk=\"6\",state=\"offline\"} 1"));
     assert!(!all.contains("mallory") && !all.contains("purses"));
+}
+
+#[test]
+fn every_query_of_the_dashboard_gives_numbers_from_a_real_prometheus() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 2, disks: 3, ..Options::default() });
+    cluster.back_up(&cluster.scratch_path("backup"));
+    let bench = "bench --quiet --accounts=200 --connections=4 --rate=200 --duration=600s";
+    let _load = keep_running(&mut cluster.command(bench.split(' ')));
+    let processes = [cluster.instances(), cluster.disks()].concat().into_iter();
+    let targets = Vec::from_iter(processes.filter_map(|it| cluster.monitor_address(it)));
+    let job = serde_json::json!({"job_name": "conclave", "static_configs": [{"targets": targets}]});
+    let config = serde_json::json!({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]});
+    std::fs::write(cluster.scratch_path("prometheus.yml"), config.to_string()).unwrap();
+    let (_server, address) = serve(tool("prometheus").args([
+        format!("--config.file={}", cluster.scratch_path("prometheus.yml").display()),
+        format!("--storage.tsdb.path={}", cluster.scratch_path("series").display()),
+        "--log.level=error".to_owned(),
+    ]));
+    let dashboard: Value =
+        serde_json::from_str(include_str!("../../../deploy/grafana.json")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter().filter(|it| it["type"] != "row");
+    let queries = Vec::from_iter(panels.flat_map(|it| it["targets"].as_array().unwrap()));
+    assert!(queries.len() > 20);
+    let chooser = dashboard["templating"]["list"][1]["query"].as_str().unwrap();
+    let scrape = cluster.get(Process::Instance(1), "/metrics").unwrap().1;
+    let metric = chooser.split(['(', ',']).nth(1).unwrap();
+    assert!(scrape.contains(&format!("\n{metric}{{")), "{chooser}");
+    for query in queries {
+        let text = query["expr"].as_str().unwrap();
+        let text = text.replace("$job", "conclave").replace("$__rate_interval", "10s");
+        let encoded = String::from_iter(text.bytes().map(|it| format!("%{it:02X}")));
+        let series = cluster.await_until(&format!("{text} gives numbers"), || {
+            let (status, body) = http_get(&address, &format!("/api/v1/query?query={encoded}"))?;
+            assert!(matches!(status, 200 | 503), "{text}: {body}");
+            let answer: Value = serde_json::from_str(&body).ok()?;
+            let series = answer["data"]["result"].as_array()?.clone();
+            let is_number =
+                |it: &Value| it["value"][1].as_str().unwrap().parse().is_ok_and(f64::is_finite);
+            (!series.is_empty() && series.iter().all(is_number)).then_some(series)
+        });
+        // Its legend tells the series apart.
+        let legend = query["legendFormat"].as_str().unwrap();
+        match legend.split(['{', '}']).nth(2) {
+            None => assert_eq!(series.len(), 1, "{text}"),
+            Some(label) => {
+                let names = series.iter().filter_map(|it| it["metric"][label].as_str());
+                assert_eq!(BTreeSet::from_iter(names).len(), series.len(), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn postgres_exporter_scrapes_without_errors_as_any_role() {
+    let cluster = Testbed::start(PROGRAM, Options { instances: 2, disks: 3, ..Options::default() });
+    let setup = "CREATE USER watcher PASSWORD 'secret'; CREATE TABLE t (n int PRIMARY KEY);
+        CREATE PUBLICATION f FOR ALL TABLES";
+    for text in [setup, "SELECT pg_create_logical_replication_slot('f', 'pgoutput')"] {
+        assert!(cluster.client("psql", 1).args(["-qc", text]).output().unwrap().status.success());
+    }
+    let deployment = cluster.deployment();
+    let database = &deployment.config.database;
+    let reading = "--start --slot f -o proto_version=1 -o publication_names=f --file /dev/null";
+    let mut reader = cluster.client("pg_recvlogical", 2);
+    let _reader = keep_running(reader.args(["--dbname", database]).args(reading.split(' ')));
+    for (user, password) in
+        [(&*deployment.config.user, &*deployment.password), ("watcher", "secret")]
+    {
+        let (source, log) = (cluster.sql_address(1), cluster.scratch_path("exporter.log"));
+        let mut exporter = tool("prometheus-postgres-exporter");
+        exporter.env("DATA_SOURCE_URI", format!("{source}/{database}?sslmode=disable"));
+        exporter.env("DATA_SOURCE_USER", user).env("DATA_SOURCE_PASS", password);
+        let (_server, address) = serve(exporter.stderr(std::fs::File::create(&log).unwrap()));
+        let scrape = cluster.await_until("the slot's reader is shown", || {
+            let (_, scrape) = http_get(&address, "/metrics")?;
+            let log = std::fs::read_to_string(&log).unwrap();
+            assert!(!log.contains("err=") && !log.contains("level=error"), "{log}");
+            scrape.contains("\npg_stat_replication_pg_wal_lsn_diff{").then_some(scrape)
+        });
+        let values = |name: &str| {
+            let lines = scrape.lines().filter(|it| it.split([' ', '{']).next() == Some(name));
+            Vec::from_iter(lines.map(|it| it.rsplit(' ').next().unwrap().parse::<f64>().unwrap()))
+        };
+        assert_eq!([values("pg_up"), values("pg_exporter_last_scrape_error")], [[1.0], [0.0]]);
+        assert!(values("pg_scrape_collector_success").iter().all(|it| *it == 1.0), "{scrape}");
+        assert!(values("pg_stat_database_numbackends").iter().sum::<f64>() >= 2.0, "{scrape}");
+    }
 }

@@ -52,6 +52,7 @@ use tempfile::TempDir;
 
 pub use self::disks::Reshaping;
 pub use self::instances::Drain;
+pub use self::monitor::http_get;
 pub use self::network::NetworkPath;
 use self::network::{Delay, Network, Route};
 pub use self::standby::Running;

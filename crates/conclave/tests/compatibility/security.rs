@@ -637,3 +637,46 @@ fn a_flood_of_logins_starves_nobody() {
         succeed(&mut log_in_as_bank(&cluster, 1), "select 1");
     });
 }
+
+#[test]
+fn audit_lines_name_the_command_and_its_objects_but_no_value() {
+    let cluster = start_cluster(false);
+    let mut administrator = Peer::log_in(&cluster, 1);
+    let told = [
+        ("CREATE USER bank PASSWORD 'hunter2'", "created role bank by CREATE ROLE LOGIN PASSWORD"),
+        ("ALTER ROLE bank PASSWORD 'hunter2'", "changed role bank by ALTER ROLE PASSWORD"),
+        ("ALTER ROLE bank SUPERUSER", "changed role bank by ALTER ROLE SUPERUSER"),
+        ("ALTER ROLE bank SET app.key = hunter2", "by ALTER ROLE SET app.key"),
+        ("CREATE TABLE t (n int PRIMARY KEY)", "created table t by CREATE TABLE"),
+        ("GRANT SELECT, UPDATE ON t TO bank", "table t by GRANT SELECT, UPDATE TO bank"),
+        (
+            "ALTER TABLE t ADD note text DEFAULT 'hunter2', ALTER n SET DEFAULT 1",
+            "changed table t by ALTER TABLE ADD COLUMN note, ALTER n SET DEFAULT",
+        ),
+        ("DO 'BEGIN CREATE INDEX i ON t (note); END'", "changed table t by CREATE INDEX i"),
+        (
+            "CREATE TABLE large AS SELECT i, 'hunter2' AS s FROM generate_series(1, 300000) i",
+            "created table large by CREATE TABLE AS",
+        ),
+        ("CREATE INDEX j ON large (i)", "changed table large by CREATE INDEX j"),
+        (
+            "BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DROP INDEX i; COMMIT",
+            "changed table t by DROP INDEX i",
+        ),
+    ];
+    for (sql, _) in told {
+        let answer = administrator.query(sql);
+        assert!(!answer.is_error(), "{sql}: {answer}");
+    }
+    administrator.query("CREATE TABLE the_end ()");
+    let log = cluster.await_until("all is logged", || {
+        Some(cluster.log(Process::Instance(1))).filter(|log| log.contains("the_end"))
+    });
+    for (field, (_, line)) in
+        ["intent=", "change="].iter().flat_map(|it| told.map(|line| (it, line)))
+    {
+        let is_it = |it: &str| it.contains(field) && it.contains(&format!("{line}\""));
+        assert!(log.lines().any(is_it), "{field}{line} in {log}");
+    }
+    assert!(!log.contains("hunter2") && !log.contains("TRUNCATE"), "{log}");
+}

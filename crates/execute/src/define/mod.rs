@@ -2,6 +2,7 @@
 
 mod alter;
 mod alter_type;
+mod audit;
 mod columns;
 mod database;
 mod domains;
@@ -79,7 +80,18 @@ impl<'e, 'a> Definer<'e, 'a> {
 impl Definer<'_, '_> {
     pub async fn define(&mut self, plan: &Plan, frame: &mut Frame) -> Flow<Outcome> {
         let Body::Define(statement, _) = &plan.body else { unreachable!("it defines nothing") };
-        let statement = &mut Statement::clone(statement);
+        let (statement, count) = (&mut Statement::clone(statement), self.catalog().changes.len());
+        let outcome = self.carry_out(statement, plan, frame).await?;
+        self.name_command(statement, outcome.verb, count);
+        Ok(outcome)
+    }
+
+    async fn carry_out(
+        &mut self,
+        statement: &mut Statement,
+        plan: &Plan,
+        frame: &mut Frame,
+    ) -> Flow<Outcome> {
         Box::pin(self.provide_for_temporary(statement)).await?;
         names::resolve_names(self.catalog(), statement)?;
         match statement {

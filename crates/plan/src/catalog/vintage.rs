@@ -88,7 +88,7 @@ impl Object {
 }
 
 /// The relations of the catalog that releases 0.4 and 0.6 added. Nobody could give their names to another since.
-const ADDED_RELATIONS: [&str; 10] = [
+const ADDED_RELATIONS: [&str; 15] = [
     "pg_authid",
     "pg_available_extension_versions",
     "pg_available_extensions",
@@ -97,6 +97,11 @@ const ADDED_RELATIONS: [&str; 10] = [
     "pg_subscription_rel",
     "pg_publication_tables",
     "pg_replication_slots",
+    "pg_stat_archiver",
+    "pg_stat_bgwriter",
+    "pg_stat_database",
+    "pg_stat_database_conflicts",
+    "pg_stat_replication",
     "pg_stat_statements",
     "pg_stat_statements_info",
 ];

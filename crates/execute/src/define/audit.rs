@@ -1,0 +1,127 @@
+//! How the audit log names a statement: by its command, and the options and names that say what it did.
+//!
+//! No string or expression of the statement goes into that, since any may hold a password or a row's value.
+
+use std::sync::Arc;
+
+use conclave_syntax::ast::{AlterAction, Grant, RoleOptions, Statement};
+
+use super::Definer;
+
+const COMMAND_BYTES_MAX: usize = 300;
+
+fn of_role(options: &RoleOptions) -> String {
+    let flag =
+        |name, value: Option<bool>| Some(format!("{}{name}", if value? { "" } else { "NO" }));
+    let password = |it: &Option<_>| if it.is_some() { "PASSWORD" } else { "PASSWORD NULL" }.into();
+    let limit = |it: Option<u32>| format!("CONNECTION LIMIT {}", it.map_or(-1, i64::from));
+    let words = [
+        flag("LOGIN", options.login),
+        flag("SUPERUSER", options.superuser),
+        flag("REPLICATION", options.replication),
+        options.password.as_ref().map(password),
+        options.connection_limit.map(limit),
+    ];
+    Vec::from_iter(words.into_iter().flatten()).join(" ")
+}
+
+fn of_grant(grant: &Grant, preposition: &str) -> String {
+    let privileges = grant.privileges.as_ref().map_or("ALL".to_owned(), |all| {
+        Vec::from_iter(all.iter().map(|it| format!("{it:?}").to_uppercase())).join(", ")
+    });
+    format!("{privileges} {preposition} {}", grant.roles.join(", "))
+}
+
+fn of_action(action: &AlterAction) -> String {
+    use AlterAction::*;
+    let either =
+        |is_first: bool, first: &'static str, second| if is_first { first } else { second };
+    match action {
+        AddColumn { column, .. } => format!("ADD COLUMN {}", column.name),
+        DropColumn { name, .. } => format!("DROP COLUMN {name}"),
+        AddConstraint(it) => {
+            format!(
+                "ADD CONSTRAINT{}",
+                it.name.as_ref().map_or(String::new(), |it| format!(" {it}"))
+            )
+        }
+        AdoptIndex { name, .. } => format!("ADD CONSTRAINT {name}"),
+        DropConstraint { name, .. } => format!("DROP CONSTRAINT {name}"),
+        SetDeferral(name, _) => format!("ALTER CONSTRAINT {name}"),
+        ValidateConstraint(name) => format!("VALIDATE CONSTRAINT {name}"),
+        SetDefault { column, default } => {
+            format!("ALTER {column} {} DEFAULT", either(default.is_some(), "SET", "DROP"))
+        }
+        SetNotNull { column, not_null } => {
+            format!("ALTER {column} {} NOT NULL", either(*not_null, "SET", "DROP"))
+        }
+        SetType { column, .. } => format!("ALTER {column} TYPE"),
+        AddIdentity { column, .. } => format!("ALTER {column} ADD IDENTITY"),
+        SetIdentity { column, .. } => format!("ALTER {column} SET IDENTITY"),
+        DropIdentity { column, .. } => format!("ALTER {column} DROP IDENTITY"),
+        DropExpression { column, .. } => format!("ALTER {column} DROP EXPRESSION"),
+        RenameColumn { from, to } => format!("RENAME {from} TO {to}"),
+        RenameConstraint { from, to } => format!("RENAME CONSTRAINT {from} TO {to}"),
+        Rename(to) => format!("RENAME TO {to}"),
+        Tune(_) => "SET".to_owned(),
+        ReplicaIdentity { .. } => "REPLICA IDENTITY".to_owned(),
+        SetRetention(_) => "SET RETENTION".to_owned(),
+        ResetRetention => "RESET RETENTION".to_owned(),
+        SetRowSecurity(is_on) => {
+            format!("{} ROW LEVEL SECURITY", either(*is_on, "ENABLE", "DISABLE"))
+        }
+        EnableTrigger { name, is_enabled } => format!(
+            "{} TRIGGER {}",
+            either(*is_enabled, "ENABLE", "DISABLE"),
+            name.as_deref().unwrap_or("ALL")
+        ),
+    }
+}
+
+/// What the command and the changed objects do not say by themselves.
+fn details_of(statement: &Statement) -> String {
+    match statement {
+        Statement::CreateRole { options, .. } | Statement::AlterRole { options, .. } => {
+            of_role(options)
+        }
+        Statement::Grant(grant) => of_grant(grant, "TO"),
+        Statement::Revoke(grant) => of_grant(grant, "FROM"),
+        Statement::AlterTable(alter) => {
+            Vec::from_iter(alter.actions.iter().map(of_action)).join(", ")
+        }
+        Statement::CreateIndex(create) => create.name.clone().unwrap_or_default(),
+        Statement::CreateTrigger(create) => create.name.clone(),
+        Statement::Drop(drop) => Vec::from_iter(drop.objects.iter().map(|it| &*it.name)).join(", "),
+        Statement::SetDefault(it) => {
+            let verb = if it.value.is_some() { "SET" } else { "RESET" };
+            format!("{verb} {}", it.name.as_deref().unwrap_or("ALL"))
+        }
+        Statement::SetOwner { owner, .. } => format!("OWNER TO {owner}"),
+        Statement::SetSchema { schema, .. } => format!("SET SCHEMA {schema}"),
+        Statement::Rename { to, .. }
+        | Statement::RenameRoutine { to, .. }
+        | Statement::RenameDatabase { to, .. } => format!("RENAME TO {to}"),
+        _ => String::new(),
+    }
+}
+
+impl Definer<'_, '_> {
+    /// Adds the statement to the audit lines of the changes that have followed the first `earlier_count`.
+    pub(super) fn name_command(&mut self, statement: &Statement, verb: &str, earlier_count: usize) {
+        let catalog = &mut self.executor.work.attempt.catalog;
+        let count = catalog.changes.len().saturating_sub(earlier_count);
+        if count == 0 {
+            return;
+        }
+        // Only the tag of `CREATE TABLE AS` is not its command.
+        let verb = if verb == "SELECT" { "CREATE TABLE AS" } else { verb };
+        let command = format!("{verb} {}", details_of(statement)).replace('\0', ".");
+        let kept = command[..command.floor_char_boundary(COMMAND_BYTES_MAX)].trim_end();
+        let cut = if command.len() > COMMAND_BYTES_MAX { "…" } else { "" };
+        let mut named = catalog.with_path(catalog.path.clone());
+        let own = catalog.changes.iter().take(count).map(|it| format!("{it} by {kept}{cut}"));
+        (0..count).for_each(|_| _ = named.changes.drop_first_mut());
+        Vec::from_iter(own).into_iter().rev().for_each(|it| named.changes.push_front_mut(it));
+        *catalog = Arc::new(named);
+    }
+}
