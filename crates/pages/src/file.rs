@@ -142,8 +142,8 @@ impl DataFile {
         self.file.read_soonest(offset, length, Priority::Read).await.map(Copies::one)
     }
 
-    /// Reads pages together with their marks.
-    pub async fn read(
+    /// What the data file alone has of some pages, together with their marks.
+    pub async fn read_in_place(
         &self,
         first: PageId,
         count: u64,
@@ -155,7 +155,17 @@ impl DataFile {
             self.witness.read(first.0..first.0 + count, priority),
         );
         let (copies, testimony, offloaded) = (copies?, testimony?, Vec::new());
-        let mut stored = Stored { tags: self.tags(), first, copies, offloaded, testimony };
+        Ok(Stored { tags: self.tags(), first, copies, offloaded, testimony })
+    }
+
+    /// Reads pages together with their marks.
+    pub async fn read(
+        &self,
+        first: PageId,
+        count: u64,
+        priority: Priority,
+    ) -> Result<Stored, conclave_storage::Error> {
+        let mut stored = self.read_in_place(first, count, priority).await?;
         let pages = || (first.0..first.0 + count).map(PageId);
         let doubtful = pages().filter(|page| !stored.page(*page).is_last_write());
         let extents = BTreeSet::from_iter(doubtful.map(|page| self.offload.extent_of(page)));

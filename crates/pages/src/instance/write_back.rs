@@ -2,6 +2,8 @@
 //!
 //! A member sees to its own, and the control node to those of the dead. It locks each page that a file holds, and writes it
 //! again. That write is of the same version or a later one, so once it is stamped nobody needs the file.
+//!
+//! The file's word that it lacks a page is not enough, since its copies may be misread. The data file must have the marked write.
 
 use std::time::Duration;
 
@@ -72,8 +74,13 @@ impl Pages {
             let copies = file.offload().read(read, wave.clone(), Priority::Background).await?;
             // A copy that is away may have a write that the other has dropped.
             let Some(copies) = copies.filter(|it| it.complete) else { return Ok(()) };
-            let is_held = |page: &u64| {
-                copies.of_block((page - first) as usize).any(|it| it != [0; BLOCK_SIZE])
+            let count = wave.end - first;
+            let home = file.read_in_place(PageId(first), count, Priority::Background).await?;
+            let is_held = |&page: &u64| {
+                let is_elsewhere = !home.page(PageId(page)).is_last_write()
+                    && !runtime.planted(Bug("OffloadedZerosAreBelieved"));
+                let mut blocks = copies.of_block((page - first) as usize);
+                (is_elsewhere || blocks.any(|it| it != [0; BLOCK_SIZE]))
                     && !runtime.planted(Bug("OffloadedPagesAreDropped"))
             };
             let mut left = Vec::from_iter(wave.filter(is_held).map(PageId));

@@ -195,6 +195,37 @@ fn one_bad_copy_of_an_offload_file_costs_no_page() {
     });
 }
 
+/// Both copies read as zeros for as long as a write-back takes, and then aright again.
+async fn an_offload_file_is_misread(world: World) {
+    let (rig, pair) = offloaded(&world).await;
+    let group = rig.life(1).layers.group().clone();
+    let (files, size) = (group.list().await.unwrap(), group.extent_size() as usize);
+    rig.cluster.nodes().iter().for_each(|node| node.kill());
+    let files = files.iter().filter(|it| it.name.starts_with(OFFLOAD_PREFIX));
+    let mut hidden = Vec::new();
+    for copy in files.flat_map(|file| file.extents()).flatten() {
+        let start = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * size as u64;
+        let drive = rig.cluster.drive(copy.disk.0);
+        hidden.push((drive.clone(), start, drive.peek(start, size)));
+        drive.poke(start, &vec![0; size]);
+    }
+    limit(&rig, &pair, QUICK);
+    restart_all(&rig).await;
+    world.sleep(30 * SECOND).await;
+    assert!(!offload_files(&rig).await.is_empty(), "the only copies of some pages were deleted");
+    hidden.iter().for_each(|(drive, start, bytes)| drive.poke(*start, bytes));
+    await_write_back(&rig).await;
+    restart_all(&rig).await;
+    rig.verify_on(3).await;
+}
+
+#[test]
+fn an_offload_file_that_is_misread_as_zeros_is_kept() {
+    simulate(0..2, an_offload_file_is_misread);
+    let bug = Bug("OffloadedZerosAreBelieved");
+    catch_bug_by(bug, &["were deleted"], 0..1, an_offload_file_is_misread);
+}
+
 /// Pages move between small caches while one pair after another crawls, and machines fail.
 async fn pairs_crawl_in_turn(world: World) {
     let setup = Setup::varied(&world, *world.choose(&[40, 1000]));
