@@ -90,6 +90,10 @@ impl Contents {
     pub fn body_mut(&mut self) -> &mut Body {
         self.body.get_or_insert_with(blank_body)
     }
+
+    pub fn set_body(&mut self, body: Box<Body>) {
+        self.body = Some(body);
+    }
 }
 
 #[cold]

@@ -51,7 +51,7 @@ pub(crate) struct BufferCache {
     shortage: CachePadded<Shortage>,
     redo: Redo,
     holds: Arc<Holds>,
-    apply: Apply,
+    pub apply: Apply,
     /// What a page that becomes dirty now is marked with.
     round: AtomicU64,
     arrivals: Arrivals,
@@ -129,11 +129,17 @@ impl BufferCache {
 
     /// Sets a frame aside for `page`. If there is none, the evictor is left to find one.
     pub fn bind_frame(&self, page: PageId) -> Option<FrameId> {
-        let Some((frame, left)) = self.frames.bind(page) else {
+        let frame = self.bind_free_frame(page);
+        if frame.is_none() {
             self.context.runtime.probe("pages: a miss waited for a frame");
             self.shortage.note_starved(page);
-            return None;
-        };
+        }
+        frame
+    }
+
+    /// The same, but the page will not wait for one.
+    pub fn bind_free_frame(&self, page: PageId) -> Option<FrameId> {
+        let (frame, left) = self.frames.bind(page)?;
         if left < self.reserve_frames() + self.lent_frames() {
             self.shortage.wake();
         }

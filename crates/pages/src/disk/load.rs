@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_cluster::Need;
-use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use futures::future::join_all;
 
@@ -99,20 +98,15 @@ impl Loader {
     }
 
     async fn marks_of(&self, lost: &Lost) -> Vec<Option<Mark>> {
-        let marks = lost.iter().map(|(page, redo)| redo.marks.mark(self.file.witness(), *page));
+        let marks = lost.iter().map(|(page, _)| self.locks.marks.mark(self.file.witness(), *page));
         join_all(marks).await.into_iter().map(Result::ok).collect()
     }
 
-    /// A change that the recovery has not found was written, and so marked. So what reaches the mark is current.
+    /// For those whose marks were not at hand.
     async fn rebuild_from_warm_spare_copies(self: Arc<Self>, lost: Lost) -> Result<(), Error> {
         let (marks, runtime) = (self.marks_of(&lost).await, &self.context.runtime);
-        for ((page, redo), mark) in lost.into_iter().zip(marks) {
-            let mut copy = redo.warm_spare_copy().expect("it was chosen for that").clone();
-            if redo.replay(self.apply, &mut copy)
-                && (mark.is_some_and(|mark| copy.version >= mark.version)
-                    || runtime.planted(Bug("TrustOldStandbyCopies")))
-            {
-                runtime.probe("pages: a lost page was rebuilt from its standby copy");
+        for ((page, mut redo), mark) in lost.into_iter().zip(marks) {
+            if let Some(copy) = mark.and_then(|it| self.locks.rebuild_from_copy(&mut redo, it)) {
                 self.finish_rebuild(&copy);
             } else {
                 runtime.probe("pages: a standby copy was behind its page");

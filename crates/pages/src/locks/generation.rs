@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use conclave_runtime::Bug;
 use conclave_types::{Epoch, NodeId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::locks::Locks;
-use crate::page::PageId;
+use crate::page::{PageCopy, PageId, Version};
 use crate::peers::message::{Holding, Message, Selection, ToPartition};
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
-use crate::replay::Lost;
+use crate::replay::{Lost, LostRedo};
+use crate::witness::Mark;
 
 impl Locks {
     /// Forgets the recalls and loans of the last generation, and asks about the pages in doubt.
@@ -47,8 +49,16 @@ impl Locks {
 
     /// Every member has answered. Returns the pages that must be looked for in the logs.
     pub fn end_reconfiguration(&self) -> Vec<(Partition, Selection)> {
+        self.forget_marks();
         let end = |it| Some((it, self.directory(it).end_reconfiguration(&mut &*self.post)?));
         Partition::all().filter_map(end).collect()
+    }
+
+    /// They say nothing of the pages that a later recovery finds lost.
+    pub fn forget_marks(&self) {
+        if !self.context.runtime.planted(Bug("MarksOutliveTheirRecovery")) {
+            self.marks.clear();
+        }
     }
 
     /// What the members said that they hold of the partition's suspects.
@@ -91,6 +101,21 @@ impl Locks {
     /// The lost pages that are owned here, and have yet to be rebuilt.
     pub fn backlog(&self) -> Vec<PageId> {
         Partition::all().flat_map(|it| self.holder_of(it).backlog()).collect()
+    }
+
+    /// A change that the recovery has not found was written, and so marked. So what reaches the mark is current.
+    pub fn rebuild_from_copy(&self, redo: &mut LostRedo, mark: Mark) -> Option<PageCopy> {
+        let runtime = &self.context.runtime;
+        let is_trusting = runtime.planted(Bug("TrustOldStandbyCopies"));
+        let floor = if is_trusting { Version(0) } else { mark.version };
+        let rebuilt = redo.take_rebuilt(self.cache.apply, floor);
+        rebuilt.inspect(|_| runtime.probe("pages: a lost page was rebuilt from its standby copy"))
+    }
+
+    /// Puts the warm spare copies of some lost pages of one partition into the cache, as far as that takes no wait.
+    pub fn adopt_copies(&self, pages: &[PageId]) {
+        let mut holder = self.holder(pages[0]);
+        pages.iter().for_each(|&page| holder.adopt_copy(self, page));
     }
 
     /// Rebuilds some pages of one partition, and gives back one of `permits` as each is done.

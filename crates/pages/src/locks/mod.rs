@@ -45,6 +45,7 @@ use crate::peers::message::{Message, Post, ToDirectory, ToHolder, ToPartition};
 use crate::peers::roster::{Partition, Roster};
 use crate::queue::Queue;
 use crate::replay::WarmSpareCopy;
+use crate::witness::MarkMemo;
 
 /// Copies that this instance has under no lock. A request names one, which may spare a transfer.
 pub(crate) trait UnlockedCopies: Send + Sync {
@@ -68,6 +69,8 @@ pub(crate) struct Locks {
     loans: Loans,
     past: Mutex<PastImages>,
     disk_work: DiskWork,
+    /// Of the lost pages. Nobody writes one until it has been rebuilt.
+    pub marks: MarkMemo,
 }
 
 /// Bounds the requests that are unanswered.
@@ -103,6 +106,7 @@ impl Locks {
             loans: Loans::default(),
             past: Mutex::default(),
             disk_work: DiskWork::default(),
+            marks: MarkMemo::default(),
         });
         context.spawn(locks.clone().release_throttled());
         context.spawn(locks.clone().reconsider_recalls());

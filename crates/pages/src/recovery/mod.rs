@@ -16,14 +16,14 @@ mod inbox;
 mod reconfigure;
 mod scan;
 mod share;
+mod sweep;
 mod window;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use conclave_cluster::{Awaited, Stage};
 use conclave_redo::{LogSpan, Redo};
-use conclave_runtime::{Bug, Watched};
+use conclave_runtime::Watched;
 use conclave_types::{Epoch, HashMap, Member, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -39,21 +39,8 @@ use crate::peers::roster::{NodeSet, PARTITION_COUNT, Partition, Roster};
 use crate::recovery::ahead::ReadAhead;
 use crate::recovery::inbox::Inbox;
 use crate::recovery::reconfigure::Reconfiguration;
-use crate::recovery::window::Window;
 use crate::replay::{Lost, LostRedo};
 use crate::warm_spare::{Replica, WarmSpare};
-use crate::witness::MarkMemo;
-
-/// How many lost pages a warm spare rebuilds at a time. Unchecked, it would use all its processors
-/// for that, and the backlog of transactions needs them more.
-const GENTLE_SWEEP_PAGES: usize = 32;
-
-/// So many may be on their way over any link, and so many at the start.
-const SWEEP_PAGES_MIN: usize = 16;
-const SWEEP_PAGES_FIRST: usize = 256;
-
-/// What the sweep may add to the wait of a miss.
-const SWEEP_QUEUE_MAX: Duration = Duration::from_millis(4);
 
 /// One pass over the logs, as the members have agreed on it.
 struct Plan<'a> {
@@ -63,7 +50,6 @@ struct Plan<'a> {
     /// This member's part of `all_wanted`.
     partitions: Vec<Partition>,
     all_wanted: Vec<(Partition, Selection)>,
-    marks: &'a Arc<MarkMemo>,
 }
 
 pub(crate) struct Recovery {
@@ -150,7 +136,7 @@ impl Recovery {
     pub async fn recover(
         self: &Arc<Self>,
         roster: &Arc<Roster>,
-        Reconfiguration { started, mut suspects, mut live_logs, marks }: Reconfiguration,
+        Reconfiguration { started, mut suspects, mut live_logs }: Reconfiguration,
         dead_logs: &[LogSpan],
     ) -> Result<(), Error> {
         live_logs.extend(dead_logs);
@@ -179,7 +165,7 @@ impl Recovery {
             if !all_wanted.is_empty() {
                 let asked = self.context.runtime.now() - started;
                 let plan =
-                    Plan { roster, pass, logs: &logs, partitions, all_wanted, marks: &marks };
+                    Plan { roster, pass, logs: &logs, partitions, all_wanted };
                 let warm_spare = cover.as_ref().map(|&(node, _)| node);
                 has_stood_in |= warm_spare == Some(self.context.me.node);
                 let lost_pages = match cover {
@@ -202,11 +188,11 @@ impl Recovery {
                 break;
             }
             self.context.runtime.probe("pages: recovery took another pass");
-            self.sweep(usize::MAX).await;
+            self.sweep(false).await;
         }
-        let sweep_pages = if offer.is_some() { GENTLE_SWEEP_PAGES } else { usize::MAX };
         drop(offer);
-        self.warm_spare.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
+        let spent =
+            self.warm_spare.end_replica_of_departed(roster, (!has_stood_in).then_some(dead_logs));
         self.last_opened.set(Some(roster.generation));
         self.context.membership.reach(roster.generation, Stage::PagesOpen);
         self.locks.note_recovered();
@@ -216,7 +202,11 @@ impl Recovery {
                 .membership
                 .note_recovery(roster.generation, self.context.runtime.now() - started);
         }
-        self.sweep(sweep_pages).await;
+        if let Some(replica) = spent {
+            replica.release(&self.context.runtime).await;
+        }
+        self.sweep(has_stood_in).await;
+        self.locks.forget_marks();
         Ok(())
     }
 
@@ -245,14 +235,14 @@ impl Recovery {
 
     /// Returns how many pages this member has inherited.
     async fn recover_on_masters(self: &Arc<Self>, plan: Plan<'_>) -> Result<usize, Error> {
-        let Plan { roster, pass, logs, partitions, all_wanted, marks } = plan;
+        let Plan { roster, pass, logs, partitions, all_wanted } = plan;
         self.scan(roster, pass, all_wanted, logs, None).await?;
         let generation = roster.generation;
         let choose = move |locks: &Locks, partition, (), found| {
             locks.lost_among(generation, partition, found)
         };
         self.open_partitions(
-            (roster, pass, marks),
+            (roster, pass),
             partitions.into_iter().map(|it| (it, ())).collect(),
             choose,
         )
@@ -262,7 +252,7 @@ impl Recovery {
     /// Likewise. The pages that a lock master wants stay blocked until it hears from the warm spare.
     async fn recover_on_warm_spare(
         self: &Arc<Self>,
-        Plan { roster, pass, logs, partitions, all_wanted, marks }: Plan<'_>,
+        Plan { roster, pass, logs, partitions, all_wanted }: Plan<'_>,
         (warm_spare, cover): (NodeId, Cover),
         offer: &Option<(Arc<Replica>, Cover)>,
     ) -> Result<usize, Error> {
@@ -288,7 +278,7 @@ impl Recovery {
             Some(replica.lost_pages((partition, suspects, claimed), found, start))
         };
         self.open_partitions(
-            (roster, pass, marks),
+            (roster, pass),
             suspects.into_iter().map(with_claimed).collect(),
             choose,
         )
@@ -299,49 +289,21 @@ impl Recovery {
     /// those. Returns how many there were.
     async fn open_partitions<T: Send + 'static>(
         self: &Arc<Self>,
-        (roster, pass, marks): (&Arc<Roster>, u32, &Arc<MarkMemo>),
+        (roster, pass): (&Arc<Roster>, u32),
         partitions: Vec<(Partition, T)>,
         choose: impl Fn(&Locks, Partition, T, Lost) -> Option<Lost> + Clone + Send + 'static,
     ) -> Result<usize, Error> {
         let mut found = self.inbox.update(|inbox| std::mem::take(&mut inbox.pass(pass).found));
         let start = move |(partition, detail)| {
-            let marks = marks.clone();
             let (locks, roster, choose) = (self.locks.clone(), roster.clone(), choose.clone());
             let runs = found.remove(&partition).unwrap_or_default();
             self.context.runtime.spawn_owned(async move {
                 let lost = choose(&locks, partition, detail, LostRedo::by_page(runs));
-                let Some(mut lost) = lost else { return 0 };
-                lost.iter_mut().for_each(|(_, redo)| redo.marks = marks.clone());
-                locks.inherit(&roster, partition, lost)
+                lost.map_or(0, |lost| locks.inherit(&roster, partition, lost))
             })
         };
         let tasks = stream::iter(partitions).map(start).buffer_unordered(self.scan_workers());
         let total = tasks.try_fold(0, |total, count| std::future::ready(Ok(total + count)));
         total.await.map_err(|_| Error::Evicted)
-    }
-
-    /// Rebuilds every lost page that is owned here, in order so that neighbours are read together.
-    async fn sweep(&self, most_at_once: usize) {
-        let started = self.context.runtime.now();
-        let settings = &self.context.settings;
-        let limit = settings.sweep_pages.min(most_at_once).min(settings.frame_count() as usize / 8);
-        let limit = if self.context.runtime.planted(Bug("RebuildPagesInTurn")) { 1 } else { limit };
-        let sizes = SWEEP_PAGES_MIN.min(limit)..=limit;
-        let mut window = Window::new(&self.context.runtime, sizes, SWEEP_QUEUE_MAX)
-            .beginning_with(SWEEP_PAGES_FIRST);
-        let mut pages = self.locks.backlog();
-        pages.sort_unstable();
-        let _waiting = self.context.recovery.wait(Awaited::Disks);
-        for run in pages.chunk_by(|&a, &b| Partition::of(a) == Partition::of(b)) {
-            for run in run.chunks(SWEEP_PAGES_MIN.min(limit)) {
-                self.locks.rebuild(run, window.admit(run.len()).await);
-                self.context.recovery.advance(run.len());
-            }
-        }
-        window.drain().await;
-        if !pages.is_empty() {
-            let elapsed = self.context.runtime.now() - started;
-            tracing::info!(pages = pages.len(), ?elapsed, "rebuilt the lost pages");
-        }
     }
 }

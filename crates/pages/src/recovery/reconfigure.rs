@@ -1,7 +1,5 @@
 //! Lock reconfiguration: each lock master learns who holds the pages that it is unsure of.
 
-use std::sync::Arc;
-
 use conclave_cluster::Awaited;
 use conclave_redo::LogSpan;
 use conclave_runtime::Instant;
@@ -11,10 +9,9 @@ use crate::page::PageId;
 use crate::peers::message::{Selection, ToRecovery};
 use crate::peers::roster::{Partition, Roster};
 use crate::recovery::Recovery;
-use crate::witness::MarkMemo;
 
 /// Each is read from five disks, and the seal shares the link.
-const SHEETS_AT_ONCE: usize = 32;
+pub(super) const SHEETS_AT_ONCE: usize = 32;
 const SHEETS_AHEAD_MAX: usize = 2048;
 
 /// What the reconfiguration leaves for recovery.
@@ -24,8 +21,6 @@ pub(crate) struct Reconfiguration {
     pub(super) suspects: Vec<(Partition, Selection)>,
     /// Each member's log, as far as it can hold changes to pages that the member has passed on and has no past image of.
     pub(super) live_logs: Vec<LogSpan>,
-    /// Every member has said what it holds, so nobody writes a lost page until it has been recovered.
-    pub(super) marks: Arc<MarkMemo>,
 }
 
 impl Recovery {
@@ -52,16 +47,16 @@ impl Recovery {
         self.await_all(roster, |inbox| inbox.answered).await;
         let suspects = self.locks.end_reconfiguration();
         let live_logs = self.inbox.read(|inbox| inbox.live_logs.clone());
-        let marks = Arc::new(MarkMemo::default());
-        self.read_marks_ahead(&marks, self.warm_spare.pages_to_mark(roster));
-        Reconfiguration { started, suspects, live_logs, marks }
+        // Every member has said what it holds, so nobody writes a lost page until it has been recovered.
+        self.read_marks_ahead(self.warm_spare.pages_to_mark(roster));
+        Reconfiguration { started, suspects, live_logs }
     }
 
     /// While the log is being sealed. Otherwise the first commits would wait for them.
-    fn read_marks_ahead(&self, marks: &Arc<MarkMemo>, pages: Vec<PageId>) {
-        let (marks, file) = (marks.clone(), self.file.clone());
+    fn read_marks_ahead(&self, pages: Vec<PageId>) {
+        let (locks, file) = (self.locks.clone(), self.file.clone());
         self.context.runtime.spawn(async move {
-            let read = |page| marks.mark(file.witness(), page).map(drop);
+            let read = |page| locks.marks.mark(file.witness(), page).map(drop);
             let pages = stream::iter(pages).take(SHEETS_AHEAD_MAX);
             pages.for_each_concurrent(SHEETS_AT_ONCE, read).await;
         });

@@ -9,7 +9,6 @@ use crate::cache::entry::{self, Change};
 use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId, Version};
 use crate::replay::WarmSpareCopy;
-use crate::witness::MarkMemo;
 
 /// Some lost pages of one partition.
 pub(crate) type Lost = Vec<(PageId, LostRedo)>;
@@ -29,8 +28,6 @@ pub(crate) struct LostRedo {
     places: Range<usize>,
     /// Stands for the entries in a part of one log that was not read.
     warm_spare_copy: Option<Arc<WarmSpareCopy>>,
-    /// Shared by the pages of one recovery.
-    pub marks: Arc<MarkMemo>,
     /// Whether it is known that no member has a copy, so that the heir may lock it exclusively.
     pub is_unshared: bool,
 }
@@ -76,6 +73,17 @@ impl LostRedo {
     /// A version of the page that may spare a read of the disks.
     pub fn warm_spare_copy(&self) -> Option<&PageCopy> {
         self.warm_spare_copy.as_ref()?.copy.as_ref()
+    }
+
+    /// The page, if the warm spare copy leads to `floor` or beyond. Nothing else of this may be used then: a copy that
+    /// nobody shares is moved out, which touches no fresh memory.
+    pub fn take_rebuilt(&mut self, apply: Apply, floor: Version) -> Option<PageCopy> {
+        let copy = self.warm_spare_copy()?;
+        if copy.version >= floor && self.changes().next().is_none() {
+            return Arc::unwrap_or_clone(self.warm_spare_copy.take()?).copy;
+        }
+        let mut copy = copy.clone();
+        (self.replay(apply, &mut copy) && copy.version >= floor).then_some(copy)
     }
 
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use conclave_redo::{LogSpan, Lsn, Redo};
-use conclave_runtime::{Bug, Instant, Watched};
+use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use conclave_types::{HashMap, HashSet, Member};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -153,6 +153,16 @@ impl Replica {
 
     fn partition(&self, partition: Partition) -> MutexGuard<'_, WarmSpareCopies> {
         self.partitions[partition.index()].lock()
+    }
+
+    /// Lets go of the copies, so that those of the lost pages can move into the cache.
+    pub async fn release(&self, runtime: &Runtime) {
+        for partition in Partition::all() {
+            drop(std::mem::take(&mut *self.partition(partition)));
+            if partition.index() % 256 == 255 {
+                runtime.yield_now().await;
+            }
+        }
     }
 
     fn frames_taken(&self) -> usize {
@@ -281,16 +291,20 @@ impl WarmSpare {
 
     /// Ends the following of a primary whose pages have been recovered. With `dead_logs`, which is
     /// when they were not recovered here, its warm spare copies are kept for its successor.
-    pub fn end_replica_of_departed(&self, roster: &Roster, dead_logs: Option<&[LogSpan]>) {
+    /// Otherwise it is returned, and no recovery is offered it any more.
+    pub fn end_replica_of_departed(
+        &self,
+        roster: &Roster,
+        dead_logs: Option<&[LogSpan]>,
+    ) -> Option<Arc<Replica>> {
         let view = self.context.membership.view();
         let has_departed =
             |it: &Arc<Replica>| !roster.contains(it.primary) && view.has_evicted(it.primary);
-        if let Some(replica) = self.replica().filter(has_departed) {
-            let now = self.context.runtime.now();
-            *self.inheritance.lock() =
-                dead_logs.and_then(|logs| Inheritance::of(replica, logs, now));
-            self.set_replica(None);
-        }
+        let (replica, now) = (self.replica().filter(has_departed)?, self.context.runtime.now());
+        *self.inheritance.lock() =
+            dead_logs.and_then(|logs| Inheritance::of(replica.clone(), logs, now));
+        self.set_replica(None);
+        dead_logs.is_none().then_some(replica)
     }
 }
 

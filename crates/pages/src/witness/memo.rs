@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use conclave_storage::{Error, Priority};
 use conclave_types::HashMap;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use tokio::sync::OnceCell;
 
 use super::{Mark, Testimony, Witness, sheet};
@@ -13,14 +13,24 @@ use crate::page::PageId;
 /// 16 MiB, for 5 GiB of pages.
 const SHEETS_MAX: usize = 4096;
 
-/// Only for pages whose last writes had ended, or had been fenced, before it was made.
+/// Only for pages whose last writes had ended, or had been fenced, before it was last cleared.
 #[derive(Default)]
-pub(crate) struct MarkMemo(Mutex<HashMap<u64, Arc<OnceCell<Testimony>>>>);
+pub(crate) struct MarkMemo(RwLock<HashMap<u64, Arc<OnceCell<Testimony>>>>);
 
 impl MarkMemo {
+    /// No read that is under way counts for a later caller.
+    pub fn clear(&self) {
+        drop(std::mem::take(&mut *self.0.write()));
+    }
+
+    /// The mark of `page`, if its sheet has been read.
+    pub fn at_hand(&self, page: PageId) -> Option<Mark> {
+        Some(self.0.read().get(&sheet::number_of(page))?.get()?.mark(page))
+    }
+
     pub async fn mark(&self, witness: &Witness, page: PageId) -> Result<Mark, Error> {
         let sheet = {
-            let mut sheets = self.0.lock();
+            let mut sheets = self.0.write();
             if sheets.len() > SHEETS_MAX {
                 sheets.clear();
             }

@@ -86,14 +86,18 @@ fn warm_spares_come_through_any_faults() {
 /// Node 3 has changed every page, and node 2 is ready to take its place.
 async fn rehearsed(world: &World) -> Rig {
     let rig = quiet(world, Setup::small(1000)).await;
-    let (warm_spare, primary) = (rig.life(2).layers, rig.life(3).layers.membership().me());
-    change_all(&rig, 1).await;
-    warm_spare.stand_by_for(Some(primary));
-    world.sleep(SECOND).await;
-    change_all(&rig, 3).await;
-    world.sleep(SECOND).await;
-    assert!(warm_spare.stand_by_for(Some(primary)));
+    rehearse(&rig).await;
     rig
+}
+
+async fn rehearse(rig: &Rig) {
+    let (warm_spare, primary) = (rig.life(2).layers, rig.life(3).layers.membership().me());
+    change_all(rig, 1).await;
+    warm_spare.stand_by_for(Some(primary));
+    rig.world.sleep(SECOND).await;
+    change_all(rig, 3).await;
+    rig.world.sleep(SECOND).await;
+    assert!(warm_spare.stand_by_for(Some(primary)));
 }
 
 #[test]
@@ -106,13 +110,37 @@ fn a_ready_warm_spare_reads_no_page_from_disk() {
         rig.verify_on(1).await;
         let after = rig.life(2).layers.statistics();
         assert_eq!((after.rebuilt_pages, after.pages_read), (rig.workload.page_count, before));
+        let adopted = world.probe_count("pages: a standby copy became a frame at once");
+        assert_eq!(adopted, rig.workload.page_count);
     });
 }
 
 /// The pages are changed elsewhere and come back. Those changes are cut, but the primary dies
 /// before it has cut its own, earlier ones.
 async fn a_cut_overtakes_the_warm_spare_copies(world: World) {
+    overtake_the_copies(rehearsed(&world).await, 1).await;
+}
+
+/// The warm spare has read the marks once before.
+async fn a_cut_overtakes_the_copies_of_a_second_primary(world: World) {
     let rig = rehearsed(&world).await;
+    drop(rig.cluster.node(3).restart());
+    world.sleep(10 * SECOND).await;
+    rig.cluster.whole().await;
+    rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
+    rehearse(&rig).await;
+    overtake_the_copies(rig, 2).await;
+}
+
+#[test]
+fn a_recovery_does_not_go_by_the_marks_that_an_earlier_one_has_read() {
+    simulate(0..4, a_cut_overtakes_the_copies_of_a_second_primary);
+    let bug = Bug("MarksOutliveTheirRecovery");
+    catch_bug(bug, 0..4, a_cut_overtakes_the_copies_of_a_second_primary);
+}
+
+async fn overtake_the_copies(rig: Rig, recoveries: u64) {
+    let world = &rig.world;
     change_all(&rig, 1).await;
     rig.on(3, |pages, workload| async move {
         let all = (0..workload.page_count).map(|index| (workload.page(index), Mode::Exclusive));
@@ -128,7 +156,7 @@ async fn a_cut_overtakes_the_warm_spare_copies(world: World) {
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     rig.cluster.node(3).kill();
     world.sleep(SECOND).await;
-    assert_eq!(world.probe_count("pages: a standby recovered its primary"), 1);
+    assert_eq!(world.probe_count("pages: a standby recovered its primary"), recoveries);
     rig.verify_on(1).await;
 }
 

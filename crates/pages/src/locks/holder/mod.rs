@@ -81,7 +81,18 @@ pub(crate) struct Holder {
     slots: HashMap<PageId, Slot>,
     /// Lost pages that are owned here, but have yet to be rebuilt. With each
     /// are the entries that the logs have for it.
-    backlog: HashMap<PageId, LostRedo>,
+    backlog: Backlog,
+}
+
+type Backlog = HashMap<PageId, LostRedo>;
+
+/// Returns whether it was there.
+fn leave_backlog(backlog: &mut Backlog, page: PageId) -> bool {
+    let was_there = backlog.remove(&page).is_some();
+    if was_there && backlog.is_empty() {
+        backlog.shrink_to_fit();
+    }
+    was_there
 }
 
 impl Holder {
@@ -104,7 +115,7 @@ impl Holder {
         let activity = slot.activity.get_or_insert_default();
         let mut visit = Visit { locks, roster: &self.roster, page, held: &mut slot.held };
         let result = note(&mut visit, activity);
-        visit.advance(activity, self.backlog.get(&page));
+        visit.advance(activity, &mut self.backlog);
 
         if !activity.is_under_way() && activity.interests.is_empty() {
             slot.activity = None;
@@ -189,17 +200,14 @@ impl Holder {
     }
 
     pub fn finish_load(&mut self, locks: &Locks, page: PageId, loaded: Result<Loaded<'_>, Error>) {
-        let was_lost = self.backlog.remove(&page).is_some();
-        if was_lost && self.backlog.is_empty() {
-            self.backlog.shrink_to_fit();
-        }
+        let was_lost = leave_backlog(&mut self.backlog, page);
         self.update(locks, page, |visit, activity| {
             assert!(std::mem::take(&mut activity.is_loading), "page {page} was not being loaded");
             activity.interests.delay = if was_lost { Delay::Recovery } else { Delay::Disk };
             match loaded {
                 Ok(Loaded { version, body, is_dirty }) => {
                     let dirty_since = is_dirty.then_some(Round::BEFORE_ALL);
-                    visit.install(version, dirty_since, |frame| *frame = *body);
+                    visit.install(version, dirty_since, |it| *it.body_mut() = *body);
                 }
                 Err(error) => {
                     activity.interests.fail(&error);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Held, Holder};
+use super::{Held, Holder, Slot, Visit};
 use crate::cache::Round;
 use crate::locks::Locks;
 use crate::page::PageId;
@@ -93,6 +93,20 @@ impl Holder {
 
     pub fn backlog(&self) -> Vec<PageId> {
         self.backlog.keys().copied().collect()
+    }
+
+    pub fn adopt_copy(&mut self, locks: &Locks, page: PageId) {
+        // Anything that wants the page has begun to rebuild it.
+        if self.backlog.contains_key(&page) && !self.slots.contains_key(&page) {
+            let mut held = Held::default();
+            let mut visit = Visit { locks, roster: &self.roster, page, held: &mut held };
+            visit.held.frame = locks.cache.bind_free_frame(page);
+            if visit.held.frame.is_some() && visit.adopt_copy(&mut self.backlog) {
+                self.slots.insert(page, Slot { held, activity: None });
+            } else {
+                visit.free_frame();
+            }
+        }
     }
 
     /// Rebuilds the page if it still needs it, and drops `permit` when that is done.

@@ -5,13 +5,13 @@ use conclave_runtime::Bug;
 use conclave_types::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Activity, Held, Request};
+use super::{Activity, Backlog, Held, Request, leave_backlog};
 use crate::age::Age;
 use crate::cache::Round;
 use crate::cache::{Contents, Frame, image};
 use crate::event::Event;
-use crate::locks::{Job, Locks, Source};
-use crate::page::{BLANK, Body, Mode, PageId, Version};
+use crate::locks::{Delay, Job, Locks, Source};
+use crate::page::{BLANK, Mode, PageCopy, PageId, Version};
 use crate::peers::message::{ToDirectory, ToHolder};
 use crate::peers::roster::Roster;
 use crate::replay::LostRedo;
@@ -67,7 +67,7 @@ impl<'a> Visit<'a> {
         &self,
         version: Version,
         dirty_since: Option<Round>,
-        fill: impl FnOnce(&mut Body),
+        fill: impl FnOnce(&mut Contents),
     ) {
         let mut contents = self.frame().contents.write();
         assert!(
@@ -75,7 +75,7 @@ impl<'a> Visit<'a> {
             "pages invariant 1: the copy of page {} that was held is not current",
             self.page
         );
-        fill(contents.body_mut());
+        fill(&mut contents);
         contents.version = version;
         contents.logged_at = Lsn::default();
         if version > Version(0) {
@@ -107,7 +107,7 @@ impl<'a> Visit<'a> {
 
     fn begin_load(&self, activity: &mut Activity) {
         match activity.interests.source() {
-            Source::Blank => self.install(Version(0), None, |body| *body = BLANK),
+            Source::Blank => self.install(Version(0), None, |it| *it.body_mut() = BLANK),
             Source::Disk => {
                 activity.is_loading = true;
                 self.locks.disk_work.load(self.page, Job::Load);
@@ -115,14 +115,42 @@ impl<'a> Visit<'a> {
         }
     }
 
-    fn begin_rebuild(&mut self, activity: &mut Activity, redo: &LostRedo) {
-        if !activity.is_loading && self.find_frame(activity) {
-            activity.is_loading = true;
-            let mode = if redo.is_unshared { Mode::Exclusive } else { Mode::Shared };
-            self.held.lock = Some(mode);
-            self.held.is_owner = true;
-            self.locks.disk_work.load(self.page, Job::Rebuild(redo.clone()));
+    /// Returns whether the page is here already.
+    fn begin_rebuild(&mut self, activity: &mut Activity, backlog: &mut Backlog) -> bool {
+        if activity.is_loading || !self.find_frame(activity) {
+            return false;
         }
+        if self.adopt_copy(backlog) {
+            (activity.interests.delay, activity.sweep) = (Delay::Recovery, None);
+            activity.interests.update(self.access());
+            return true;
+        }
+        activity.is_loading = true;
+        self.own_lost_page(&backlog[&self.page]);
+        self.locks.disk_work.load(self.page, Job::Rebuild(backlog[&self.page].clone()));
+        false
+    }
+
+    fn own_lost_page(&mut self, redo: &LostRedo) {
+        self.held.lock = Some(if redo.is_unshared { Mode::Exclusive } else { Mode::Shared });
+        self.held.is_owner = true;
+    }
+
+    /// Fills the frame of a lost page with its warm spare copy, if the mark is at hand and shows that to be current.
+    pub(super) fn adopt_copy(&mut self, backlog: &mut Backlog) -> bool {
+        let (locks, page) = (self.locks, self.page);
+        let Some(redo) = backlog.get_mut(&page) else { return false };
+        let mark = redo.warm_spare_copy().and_then(|_| locks.marks.at_hand(page));
+        let Some(PageCopy { version, body, .. }) =
+            mark.and_then(|mark| locks.rebuild_from_copy(redo, mark))
+        else {
+            return false;
+        };
+        locks.context.runtime.probe("pages: a standby copy became a frame at once");
+        locks.context.counters.rebuilt_pages.add(1);
+        self.own_lost_page(redo);
+        self.install(version, Some(Round::BEFORE_ALL), |it| it.set_body(body));
+        leave_backlog(backlog, page)
     }
 
     fn request(&mut self, activity: &mut Activity, mode: Mode, age: Age) {
@@ -151,11 +179,11 @@ impl<'a> Visit<'a> {
         }
     }
 
-    pub(super) fn advance(&mut self, activity: &mut Activity, redo: Option<&LostRedo>) {
+    pub(super) fn advance(&mut self, activity: &mut Activity, backlog: &mut Backlog) {
         activity.interests.update(self.access());
         let is_wanted = activity.is_under_way() || !activity.interests.is_empty();
-        if let Some(redo) = redo.filter(|_| is_wanted) {
-            return self.begin_rebuild(activity, redo);
+        if is_wanted && backlog.contains_key(&self.page) && !self.begin_rebuild(activity, backlog) {
+            return;
         }
         if let Some(recall) = activity.recall.as_mut().filter(|_| !activity.is_loading) {
             if recall.serve(self, &mut activity.interests) {
@@ -217,9 +245,9 @@ impl<'a> Visit<'a> {
                     .warm_spare_copy
                     .as_ref()
                     .and_then(|warm_spare_copy| warm_spare_copy.copy.as_ref());
-                self.install(version, dirty_since, |body| match warm_spare_copy {
-                    Some(copy) if copy.version == version => *body = *copy.body,
-                    _ => image::unpack(image, body),
+                self.install(version, dirty_since, |it| match warm_spare_copy {
+                    Some(copy) if copy.version == version => *it.body_mut() = *copy.body,
+                    _ => image::unpack(image, it.body_mut()),
                 });
                 self.frame().give_credit();
                 self.locks.context.counters.transfers_in.add(1);
