@@ -305,13 +305,17 @@ impl Court<'_> {
         let voting = group.iter().filter(|node| self.has_votes(node));
         let voting: Vec<_> = voting.map(|node| node.member_info.member).collect();
         let has_all_it_needs =
-            self.minds_zones() && group.iter().all(|it| self.could_work_alone(it));
+            self.minds_disks() && group.iter().all(|it| self.could_work_alone(it));
         (has_all_it_needs, voting.len(), Reverse(voting), all.len(), Reverse(all))
     }
 
-    /// Between zones a split takes disks along, so the larger side may be unable to work.
+    /// A split may take disks along, so the larger side may be unable to work.
+    fn minds_disks(&self) -> bool {
+        !self.evidence.ignores_zones
+    }
+
     fn minds_zones(&self) -> bool {
-        !self.base.view.zones.is_empty() && !self.evidence.ignores_zones
+        !self.base.view.zones.is_empty() && self.minds_disks()
     }
 
     /// Whether every disk that `node` has lost could go offline.
@@ -322,10 +326,10 @@ impl Court<'_> {
             && view.group().all(|(id, _)| reaches(id) || view.is_covered(id, reaches))
     }
 
-    /// The members that may yet win a split between zones, so that the disks which they reach must stay for now.
+    /// The members that may yet win a split, so that the disks which they reach must stay for now.
     fn contenders<'n>(&self, members: &[&'n NodeEvidence]) -> Vec<&'n NodeEvidence> {
         let voting =
-            || members.iter().copied().filter(|it| self.minds_zones() && self.has_votes(it));
+            || members.iter().copied().filter(|it| self.minds_disks() && self.has_votes(it));
         let is_cut = |a, b| self.silence_between(a, b, false) >= self.settings.suspicion;
         let is_split = voting().any(|a| voting().any(|b| is_cut(a, b)));
         voting().filter(|_| is_split).collect()

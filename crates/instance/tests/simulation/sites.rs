@@ -199,6 +199,37 @@ fn a_split_keeps_the_site_that_has_all_the_data() {
     assert!(failure.contains("cannot work"), "{failure}");
 }
 
+/// The side with the lowest instance lacks both disks of a pair, and either side reaches most votes.
+async fn split_without_sites(world: World) {
+    world.heal();
+    let layout =
+        Layout { instances: [2, 3][world.seed() as usize % 2], disks: 6, ..Layout::default() };
+    let cluster = start_as(&world, layout.clone(), |_| {}).await;
+    let view = newest_view(&cluster).unwrap();
+    let pair = view
+        .mirror_sets
+        .iter()
+        .min_by_key(|set| set.iter().filter(|it| view.disks[it].vote).count());
+    let mut near = vec![cluster.node(layout.instances)];
+    near.extend(pair.unwrap().iter().map(|disk| cluster.disk(disk.0)));
+    let far = Vec::from_iter((1..layout.instances).map(|it| cluster.node(it)));
+    world.partition(&near, &far);
+    world.sleep(100 * MILLISECOND).await;
+    let commit = time_a_commit(&cluster, layout.instances);
+    assert!(
+        world.runtime().timeout(4 * SECOND, commit).await.is_ok(),
+        "the side that was kept cannot work"
+    );
+    assert!(view.contains(cluster.stack(layout.instances).unwrap().membership.me()));
+}
+
+#[test]
+fn a_split_without_sites_keeps_the_side_that_has_all_the_data() {
+    simulate(0..4, split_without_sites);
+    let failure = catch_bug(Bug("SplitIgnoresZones"), 0..1, split_without_sites);
+    assert!(failure.contains("cannot work"), "{failure}");
+}
+
 async fn may_compact(cluster: &SimulatedCluster, purpose: Purpose) -> bool {
     let make_output = move |Stack { group, .. }| async move {
         let (merging, size) = (group.for_purpose(purpose), group.extent_size());
