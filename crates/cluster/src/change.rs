@@ -26,6 +26,9 @@ pub enum Change {
         disk: DiskId,
         since: Epoch,
     },
+    /// Has the logs do without as many of these disks as can be spared. It does nothing below level 6.
+    SuspendVoteSlots(Vec<DiskId>),
+    ResumeVoteSlots,
     /// Takes a disk offline although it answers heartbeats. It is tried again after a rest.
     DiskFailed {
         disk: DiskId,
@@ -136,6 +139,14 @@ impl Change {
         match *self {
             Self::Resynced { disk, since } => bring_online(draft, disk, since),
             Self::VoteSlotResynced { disk, since } => bring_vote_slot_online(draft, disk, since),
+            Self::SuspendVoteSlots(ref disks) => {
+                suspend_vote_slots(draft, disks);
+                Ok(())
+            }
+            Self::ResumeVoteSlots => {
+                draft.resume_vote_slots();
+                Ok(())
+            }
             Self::DiskFailed { disk, boot } => {
                 demote(draft, evidence, disk, boot, DiskState::Offline)
             }
@@ -186,6 +197,15 @@ fn bring_vote_slot_online(draft: &mut Record, disk: DiskId, since: Epoch) -> Res
     draft.view.set_vote_slot_online(disk, true);
     draft.note(Event::Disk(disk, DiskEvent::VoteSlotResynced));
     Ok(())
+}
+
+fn suspend_vote_slots(draft: &mut Record, disks: &[DiskId]) {
+    for &disk in disks {
+        if draft.view.level >= Level::V0_6 && draft.view.can_suspend_any(&[disk]) {
+            draft.view.set_vote_slot_online(disk, false);
+            draft.note(Event::Disk(disk, DiskEvent::VoteSlotSuspended));
+        }
+    }
 }
 
 fn demote(

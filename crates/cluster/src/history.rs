@@ -132,6 +132,8 @@ pub enum Slowness {
     Starved,
     /// One of its threads is blocked for good, as in a deadlock.
     Stuck,
+    /// It may be late through its own bulk load. A node says that only of itself, from level 6 on, and nobody is evicted for it.
+    Loading,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -149,6 +151,9 @@ pub enum DiskEvent {
     Removed,
     VoteSlotResynced,
     RestartedInVoteSlot,
+    /// These two need level 6.
+    VoteSlotSuspended,
+    VoteSlotResumed,
 }
 
 impl fmt::Display for Event {
@@ -200,6 +205,7 @@ impl fmt::Display for Slowness {
         formatter.write_str(match self {
             Self::Late => "slow to answer the others",
             Self::Starved => "slow for want of processors",
+            Self::Loading => "busy with a bulk load",
             Self::Stuck => "stuck, as in a deadlock",
         })
     }
@@ -221,6 +227,8 @@ impl fmt::Display for DiskEvent {
             Self::RestartedInVoteSlot => {
                 "restarted, and is resyncing all but the logs and metadata"
             }
+            Self::VoteSlotSuspended => "is slow, and takes no logs for now",
+            Self::VoteSlotResumed => "takes logs again",
             Self::Added => "was added",
             Self::Removed => "was removed",
         })

@@ -38,6 +38,7 @@
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
 //! 12. An image of a disk from during its resync never passes for that disk once it is online: a stamp comes between.
 //! 13. Each vote disk has one vote slot, which says when it last left, came online or moved ([`View::vote_slots`]).
+//!     One that is suspended lacks only logs. It counts as away, and is online again in any record that takes another out.
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
 //!
@@ -67,7 +68,7 @@
 //!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
 //!   its mesh to some other is quick. So a machine that is merely full costs nobody a vote slot. Beside one that
 //!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
-//! - *A zone's members and disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
+//! - *Members and their disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
 //!   and no disk that some side reaches goes before that is settled.
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]). It also resigns
 //!   if its recovery or checkpoint stands still, and waits for nothing outside it (`jobs`).
@@ -128,6 +129,7 @@ pub use format::{format, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use jobs::{Awaited, Job, JobKind, Standstill};
+pub use knowledge::Loading;
 pub use membership::{Membership, Published, Question, join};
 pub use minority::{Minority, Unopenable};
 pub use observe::{NodeState, NodeStatus, Observation, observe};

@@ -13,6 +13,7 @@ use conclave_types::{DiskId, Epoch, Level, Member, NodeId};
 use crate::agent::Agent;
 use crate::evidence::DiskEvidence;
 use crate::jobs::{Job, JobKind, Standstill};
+use crate::knowledge::Loading;
 use crate::record::Record;
 use crate::takeover::{Stage, Takeover};
 use crate::waits::{DiskWait, Need, Waiting};
@@ -278,6 +279,20 @@ impl Membership {
     /// any [holds newcomers](Self::hold_newcomers), one is then slow only if no other has been nearly as late.
     pub fn bear_slow_members(&self) {
         self.agent().know(|knowledge| knowledge.bear_slow_members());
+    }
+
+    /// Whether the heartbeats of every member are late to `disk`, and quick to most others. So its own link is at fault.
+    pub fn is_late_for_all(&self, disk: DiskId) -> bool {
+        self.agent().know(|knowledge| knowledge.is_late_for_all(disk))
+    }
+
+    /// Says that this member is writing a bulk load, which may fill its link or its machine. Unless it is pivotal, it is slow
+    /// meanwhile only if it crawls: its eviction would lose that work, and the next member would fare no better.
+    pub fn begin_bulk_load(&self) -> Loading {
+        match self.agent().runtime.planted(conclave_runtime::Bug("LoadIsNoExcuse")) {
+            true => Loading::default(),
+            false => self.agent().know(|knowledge| knowledge.loads.clone()),
+        }
     }
 
     /// Says whether the other members' work passes through this one. If so, they wait less for it.

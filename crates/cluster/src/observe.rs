@@ -233,7 +233,9 @@ fn node_status(
         let is_member = record.is_some_and(|it| it.member_with(report.member_info.token).is_some());
         is_member && slot.age < settings.node_timeout
     });
-    let suspected = judges.find_map(|(_, report)| report.slow_nodes.get(&node).copied());
+    let suspected = judges.find_map(|(_, report)| {
+        report.slow_nodes.get(&node).copied().filter(|it| *it != Slowness::Loading)
+    });
     let state = beat.map_or(NodeState::Down, |(slot, report)| {
         let is_admitted =
             member_info.is_some_and(|member_info| member_info.token == report.member_info.token);

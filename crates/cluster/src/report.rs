@@ -59,7 +59,7 @@ pub(crate) struct Report {
     /// How long a majority of the vote disks took to answer the last heartbeat.
     pub vote_latency: Duration,
     pub vigour: Vigour,
-    /// The nodes that it has found slow for long enough to evict them. For operators.
+    /// The nodes that it has found slow for long enough to evict them, for operators. Also itself, while it is loading.
     pub slow_nodes: BTreeMap<NodeId, Slowness>,
     /// The disks without a mirror that have restarted, and have lost none of the sender's writes.
     pub intact_disks: BTreeMap<DiskId, BootId>,
@@ -207,6 +207,10 @@ impl Contact {
 }
 
 impl Report {
+    pub fn is_loading(&self) -> bool {
+        self.slow_nodes.get(&self.member_info.member.node) == Some(&Slowness::Loading)
+    }
+
     /// So much of an encoded report says whose it is.
     pub const HEAD_BYTES: usize = 23;
 

@@ -27,7 +27,8 @@ pub struct VoteSlot {
     pub zone: u16,
     /// Whether any disk of that zone holds pages and runs.
     pub zone_holds_data: bool,
-    /// Its files are up to date. That may be so while the rest of its disk is still resyncing.
+    /// Its files are up to date. That may be so while the rest of its disk is still resyncing. If only its disk is online, it is
+    /// *suspended*: it takes every write but those of the logs, and so can come back at any moment.
     pub online: bool,
     /// The last epoch in which any of the above changed. A restart through which the disk stays
     /// online is no change, although it raises [`Disk::since`](crate::Disk::since). Nor is it one that the disk
@@ -105,7 +106,22 @@ impl View {
         self.has_online_vote_slot(disk) && !self.mirror_sets.is_empty()
     }
 
-    /// Whether the vote slot of `disk` can be spared, since `needed` others in two groups are online and `sound`.
+    pub fn suspended_vote_slots(&self) -> impl Iterator<Item = DiskId> + '_ {
+        let away = self.vote_slots.iter().filter(|it| !it.online);
+        away.map(|it| it.disk).filter(|&disk| self.is_online(disk))
+    }
+
+    /// Whether one of `disks` has an online vote slot without which the online ones are still enough.
+    pub fn can_suspend_any(&self, disks: &[DiskId]) -> bool {
+        let is_online = |other| self.has_online_vote_slot(other);
+        disks.iter().any(|&disk| {
+            self.is_online(disk)
+                && self.keeps_logs(disk)
+                && self.can_spare_vote_slot(disk, self.vote_majority(), is_online)
+        })
+    }
+
+    /// Whether the vote slot of `disk` can be spared, since `needed` others in two groups are `sound`, and online or suspended.
     pub(crate) fn can_spare_vote_slot(
         &self,
         disk: DiskId,
@@ -114,7 +130,8 @@ impl View {
     ) -> bool {
         let mut others = self.vote_slots();
         others.retain(|vote_slot| {
-            vote_slot.disk != disk && vote_slot.online && sound(vote_slot.disk)
+            let is_at_hand = vote_slot.online || self.is_online(vote_slot.disk);
+            vote_slot.disk != disk && is_at_hand && sound(vote_slot.disk)
         });
         !self.keeps_logs(disk)
             || others.len() >= needed
@@ -237,6 +254,38 @@ mod tests {
         assert_eq!(dates(&whole)[1], (2, 3, 0));
         restarted.move_disk(disk, DiskState::Resyncing, DiskEvent::Restarted);
         assert!(catch_up(&mut restarted, 2).is_err() && !restarted.view.has_online_vote_slot(disk));
+    }
+
+    #[test]
+    fn only_spare_vote_slots_are_suspended_and_they_return_when_another_leaves() {
+        let five = with_votes(
+            &fixture::first_record(1, 6, &[&[1, 2], &[3, 4], &[5, 6]]),
+            &[1, 2, 3, 4, 5],
+        );
+        let suspended = |it: &Record| Vec::from_iter(it.view.suspended_vote_slots().map(|it| it.0));
+        let suspend = |record: &mut Record| {
+            let change = Change::SuspendVoteSlots([1, 2, 3].map(DiskId).into());
+            change.apply(record, &Default::default()).unwrap();
+        };
+        let mut record = next(&five);
+        record.view.level = conclave_types::Level::V0_5;
+        suspend(&mut record);
+        assert!(record.events().is_empty());
+        record.view.level = conclave_types::Level::V0_6;
+        suspend(&mut record);
+        assert_eq!(suspended(&record), [1, 2]);
+        assert!(record.view.is_covered(DiskId(3), |_| true));
+        assert!(!record.view.is_covered(DiskId(3), |it| it.0 > 2));
+
+        let mut record = next(&record);
+        record.move_disk(DiskId(1), DiskState::Offline, DiskEvent::Died);
+        assert_eq!(suspended(&record), [2]);
+        record.move_disk(DiskId(3), DiskState::Offline, DiskEvent::Died);
+        let online = record.view.vote_slots().into_iter().filter(|it| it.online);
+        assert_eq!(
+            Vec::from_iter(online.map(|it| (it.disk.0, it.changed.0))),
+            [(2, 4), (4, 2), (5, 2)]
+        );
     }
 
     #[test]

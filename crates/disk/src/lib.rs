@@ -15,7 +15,7 @@
 //!    fence takes that lock to revoke, then waits for the count to reach zero. A read is checked again when it ends,
 //!    so a member never sees what was written after its fence.
 //! 3. Once a member's new session is open, no write of the sessions that it replaces lands. So a
-//!    request that is sent again cannot be overtaken by its own earlier copy.
+//!    request that is sent again cannot be overtaken by its own earlier copy, and one that is not has been withdrawn.
 //! 4. Within one [`BootId`], reads see every finished write. The disk draws a new boot id whenever
 //!    it may have lost one: at each start, and after the device fails a write or a flush. It is
 //!    then closed to data until someone who has seen that boot id opens it.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
+use futures::TryFutureExt;
 
 use crate::context::Context;
 use crate::error::Error;
@@ -212,13 +213,20 @@ impl DataFile {
         priority: Priority,
     ) -> Result<(), Error> {
         let blocks = Bytes::from(blocks);
-        self.store_by(&blocks, self.write(join_neighbours(pages, blocks.clone()), priority)).await
+        let writes = join_neighbours(pages, blocks.clone());
+        let write = self.write_unless(writes, priority, std::future::pending()).map_ok(drop);
+        self.store_by(&blocks, write).await
     }
 
-    /// Only for blocks that have their marks.
-    pub async fn write(&self, writes: Vec<(u64, Bytes)>, priority: Priority) -> Result<(), Error> {
+    /// Only for blocks that have their marks. If it is `given_up` first, it returns false once nothing more of it can land.
+    pub async fn write_unless(
+        &self,
+        writes: Vec<(u64, Bytes)>,
+        priority: Priority,
+        given_up: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<bool, Error> {
         self.context.counters.disk_writes.add(writes.len());
-        Ok(self.file.write_many(writes, priority).await?)
+        Ok(self.file.write_many_unless(writes, priority, given_up).await?)
     }
 
     /// Marks `blocks`, and then has them written by `write`.

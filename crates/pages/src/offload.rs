@@ -222,6 +222,10 @@ impl OffloadFiles {
         Ok(false)
     }
 
+    pub fn may_be_made(&self) -> bool {
+        self.context.membership.view().level >= Level::V0_6 && self.group.has_a_quick_pair()
+    }
+
     /// Whether the file's place for `extent` is on a pair that is not slow.
     fn takes(&self, (name, file): &(Name, File), extent: u64) -> bool {
         name.slot_of(extent).is_some_and(|slot| !file.is_slow_at(slot * self.group.extent_size()))
@@ -232,17 +236,13 @@ impl OffloadFiles {
         extent: u64,
         next: &impl Fn() -> Next,
     ) -> Result<Option<(Name, File)>, Error> {
-        let Context { runtime, membership, me, .. } = &self.context;
+        let Context { runtime, me, .. } = &self.context;
         let find = || self.open.lock().get(&extent).filter(|it| self.takes(it, extent)).cloned();
         if let found @ Some(_) = find() {
             return Ok(found);
         }
         let mut maker = self.maker.lock().await;
-        if find().is_some()
-            || runtime.now() < maker.rests_until
-            || membership.view().level < Level::V0_6
-            || !self.group.has_a_quick_pair()
-        {
+        if find().is_some() || runtime.now() < maker.rests_until || !self.may_be_made() {
             return Ok(find());
         }
         let (window, bit) = (extent / WINDOW_EXTENTS, |it: u64| 1_u128 << (it % WINDOW_EXTENTS));

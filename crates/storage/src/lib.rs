@@ -13,11 +13,12 @@
 //! 2. **No write lands in another file.** Truncating or deleting puts extents in quarantine. They
 //!    are freed only after each member has installed the shorter map and seen its earlier I/O to
 //!    the file end, or has been fenced. A write keeps its place at the file's gate until every disk
-//!    has answered, even if its caller gives up. Extents are zeroed before a file gets them, but for what the
+//!    has answered or has ended that session, even if its caller gives up. Extents are zeroed before a file gets them, but for what the
 //!    maker of a run will overwrite: no other file's block passes a run's checksum.
 //! 3. **A finished write is durable on every copy that is not offline.** It skips an offline disk
 //!    only when every member has stopped reading that disk. The cluster service never takes the
 //!    last online disk of a mirror pair offline, and every extent's first two copies are on a pair.
+//!    A write that is withdrawn never finishes, and lands on none that begins after its end.
 //! 4. **Only online disks are read, and a disk comes online only when it equals its mirrors.** Each
 //!    member remembers where it has written since it last raised the stamp, and a resync compares
 //!    those places, and those where the mirrors saw a member write that has died (`mirror::handovers`).

@@ -85,6 +85,7 @@ impl Running {
             _ = node.disks.watch_for_silence() => {}
             _ = node.disks.renew_receipts() => {}
             _ = node.disks.try_slow_disks() => {}
+            _ = node.disks.resume_quick_vote_slots() => {}
             _ = node.keep_reporting_slow_disks() => {}
         }
     }

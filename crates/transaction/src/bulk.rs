@@ -55,6 +55,8 @@ pub(crate) struct Output {
     sink: Sink,
     last_key: KeyBuffer,
     rows: usize,
+    /// Once it has many rows.
+    loading: Option<conclave_cluster::Loading>,
 }
 
 enum Sink {
@@ -303,7 +305,13 @@ async fn merge(inputs: Vec<IngestedRun>, output: &mut Output, twins: Twins) -> R
 
 impl Output {
     fn new(database: &Database, sink: Sink) -> Self {
-        Self { database: database.clone(), sink, last_key: KeyBuffer::new(), rows: 0 }
+        Self {
+            database: database.clone(),
+            sink,
+            last_key: KeyBuffer::new(),
+            rows: 0,
+            loading: None,
+        }
     }
 
     pub fn to_leaves(database: &Database, builder: Builder) -> Self {
@@ -347,6 +355,7 @@ impl Output {
     }
 
     async fn pause(&mut self) -> Result<()> {
+        self.loading.get_or_insert_with(|| self.database.membership().begin_bulk_load());
         if let Sink::Runs(files) = &mut self.sink {
             files.drain().await?;
         }

@@ -50,7 +50,10 @@ impl Agent {
     async fn try_data_path(self: Arc<Self>, disk: DiskId) {
         let Some(mut probe) = self.probe_for(disk) else { return };
         loop {
-            self.run_probe(FarEnd::Disk(disk), probe.sound()).await;
+            match self.know(|knowledge| knowledge.may_choke(disk)) {
+                true => self.run_probe(FarEnd::Disk(disk), probe.sound_briefly()).await,
+                false => self.run_probe(FarEnd::Disk(disk), probe.sound()).await,
+            }
         }
     }
 

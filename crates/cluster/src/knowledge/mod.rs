@@ -68,6 +68,9 @@ pub(crate) struct Knowledge {
     /// Peers with which the mesh cannot go on.
     pub broken_links: Vec<Member>,
     overloaded_until: Instant,
+    pub loads: Loading,
+    /// Beyond the last load's end, by as long as the others remember its delays.
+    loading_until: Instant,
     threads: Threads,
     /// For how long the layers above have waited for nothing but each other.
     pub impasse: Duration,
@@ -95,6 +98,11 @@ pub(crate) struct Knowledge {
     lives: BTreeMap<Token, Life>,
     receipts: BTreeMap<DiskId, receipts::Receipt>,
 }
+
+/// A bulk load is under way for as long as this is kept.
+#[derive(Clone, Default)]
+#[must_use]
+pub struct Loading(Arc<()>);
 
 struct DiskWatch {
     link: Link,
@@ -157,6 +165,8 @@ impl Knowledge {
             admitted_at: None,
             broken_links: Vec::new(),
             overloaded_until: now,
+            loads: Loading::default(),
+            loading_until: now,
             threads: Threads::default(),
             impasse: Duration::ZERO,
             probation: Probation::default(),

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use conclave_disk::Stamp;
-use conclave_types::{DiskId, Member, NodeId};
+use conclave_types::{DiskId, Level, Member, NodeId};
 
 use super::pace::count_losses;
 use super::{DiskWatch, Knowledge, Life};
 use crate::evidence::{DiskEvidence, Evidence, NodeEvidence, Sighting};
 use crate::record::{FORMATTER, Hindsight, MemberInfo, Record, Token};
 use crate::report::{Contact, DISKS_MAX, Flow, NODES_MAX, PathHealth, Report};
-use crate::{EpochSummary, Settings};
+use crate::{EpochSummary, Settings, Slowness};
+
+/// No site is so far away.
+const LATE_FOR_ALL: Duration = Duration::from_millis(400);
 
 impl Knowledge {
     /// The next heartbeat. A node has nothing to say until it has read a record.
@@ -40,6 +43,13 @@ impl Knowledge {
             && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience);
         let mut vigour = self.threads.vigour(self.now, self.by_vote_majority(delay), losses);
         vigour.is_stuck |= self.is_at_an_impasse();
+        if Arc::strong_count(&self.loads.0) > 1 {
+            self.loading_until = self.now + self.settings.node_timeout;
+        }
+        let mut slow_nodes = self.slow_nodes.clone();
+        if self.now < self.loading_until && record.view.level >= Level::V0_6 {
+            slow_nodes.insert(self.node, Slowness::Loading);
+        }
         Some(Report {
             member_info: self.member_info(record),
             sequence: self.reports_made,
@@ -56,7 +66,7 @@ impl Knowledge {
             vote_allowance: self.vote_allowance(),
             vote_latency: self.by_vote_majority(latency),
             vigour,
-            slow_nodes: self.slow_nodes.clone(),
+            slow_nodes,
             intact_disks: self.intact_disks(record),
             peers: peers
                 .into_iter()
@@ -189,6 +199,16 @@ impl Knowledge {
         self.every_other_member(|it| {
             it.vote_silence.max(it.vote_latency) >= self.settings.suspicion
         })
+    }
+
+    pub fn is_late_for_all(&self, disk: DiskId) -> bool {
+        let Some(watch) = self.disks.get(&disk) else { return false };
+        let is_alone = |contact: Contact, usual: Duration| {
+            contact.delay >= LATE_FOR_ALL.max(8 * usual) && !contact.is_lost(&self.settings)
+        };
+        let usual = self.by_vote_majority(|it| self.disk_contact(it).delay);
+        is_alone(self.disk_contact(watch), usual)
+            && self.every_other_member(|it| is_alone(it.disk(disk), it.vigour.delay))
     }
 
     /// A task may be waiting for a member that is silent, and one that is long at work waits for nobody.

@@ -28,6 +28,9 @@ const MESH_DOUBT: Duration = Duration::from_secs(3);
 const SWIFT: Duration = Duration::from_millis(80);
 const STRAIN: Duration = Duration::from_millis(400);
 
+/// Longer than the doubts that long probes have raised.
+const BREVITY: Duration = Duration::from_secs(30);
+
 /// A new connection takes this many round trips, so a late path gets as many allowances.
 const ROUND_TRIPS: u32 = 3;
 
@@ -57,6 +60,8 @@ pub(super) struct Trial {
     quick_since: Option<Instant>,
     slow: Streak,
     strained: Streak,
+    /// See [`Knowledge::may_choke`].
+    brief_until: Instant,
 }
 
 /// The latest answers that have each taken some limit or longer.
@@ -211,6 +216,22 @@ impl Knowledge {
         let reported =
             life.report.as_ref().and_then(|report| report.member_info.addresses.as_ref());
         Some(self.configured_nodes.get(&life.node).or(reported)?.mesh.clone())
+    }
+
+    /// Whether the members' long probes may be what fills the link of `disk`. They would then keep each other going, and every stamp
+    /// waiting. It holds only while its whole pair lags and most disks do not, since no verdict can then come of them.
+    pub fn may_choke(&mut self, disk: DiskId) -> bool {
+        let (Some(record), now) = (&self.record, self.now) else { return false };
+        let lags = |id: &DiskId| self.disks.get(id).is_some_and(|it| !self.lag(it).is_zero());
+        let group = || record.view.group().map(|(id, _)| id);
+        let mut pairs = record.view.mirror_sets.iter().filter(|set| set.contains(&disk));
+        let is_choked = pairs.any(|set| group().filter(|it| set.contains(it)).all(|it| lags(&it)))
+            && 2 * group().filter(lags).count() < group().count();
+        let Some(trial) = self.trial(FarEnd::Disk(disk)) else { return false };
+        if is_choked && trial.last_answer.is_some() {
+            trial.brief_until = now + BREVITY;
+        }
+        now < trial.brief_until
     }
 
     pub fn probe_sent(&mut self, end: FarEnd) {

@@ -65,6 +65,12 @@ fn format_8_keeps_its_bytes() {
     assert_eq!(Record::decode(&golden).unwrap(), record);
 }
 
+#[test]
+fn what_level_6_adds_keeps_its_bytes() {
+    let events = [DiskEvent::VoteSlotSuspended, DiskEvent::VoteSlotResumed];
+    assert_eq!(conclave_types::codec::encode(&(events, Slowness::Loading)), [13, 14, 3]);
+}
+
 /// Release 0.1 wrote these, with two instances and four disks, of which disk 4 had died.
 #[test]
 fn format_7_is_read_and_written_as_release_0_1_does() {

@@ -288,6 +288,9 @@ impl Record {
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
         if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInVoteSlot) {
+            if state != DiskState::Online && self.view.has_online_vote_slot(disk) {
+                self.resume_vote_slots();
+            }
             self.view.set_vote_slot_online(disk, state == DiskState::Online);
         }
         let entry = self.view.disks.get_mut(&disk).expect("it was just found");
@@ -300,6 +303,14 @@ impl Record {
             _ => {}
         }
         entry
+    }
+
+    /// Ends every suspension.
+    pub fn resume_vote_slots(&mut self) {
+        for disk in Vec::from_iter(self.view.suspended_vote_slots()) {
+            self.view.set_vote_slot_online(disk, true);
+            self.note(Event::Disk(disk, DiskEvent::VoteSlotResumed));
+        }
     }
 
     /// Stops the process unless this record may follow `base`.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::slow::{CRAWL, MARGIN, median, vigour};
+use super::slow::{CRAWL, MARGIN, median, tolerance_for, vigour};
 use crate::evidence::NodeEvidence;
 use crate::record::Token;
 use crate::report::Contact;
@@ -48,6 +48,7 @@ impl<'a> Links<'a> {
     }
 
     fn is_slow(&self, a: &NodeEvidence, b: &NodeEvidence, limit: Duration) -> bool {
+        let limit = limit * tolerance_for(a).max(tolerance_for(b));
         let delay = least(a.peer(b)).min(least(b.peer(a)));
         let is_small = |measure: Duration| measure <= delay / MARGIN;
         let crawls = delay >= limit * CRAWL;

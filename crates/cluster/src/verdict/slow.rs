@@ -3,7 +3,7 @@
 //!
 //! A node is slow only beside the others. When all are equally slow nobody is, and a node that is
 //! merely busy is not: its heartbeats have a thread of their own, and it gets the processors it asks for.
-//! They do share its link with its own traffic, so that is allowed for.
+//! They do share its link with its own traffic, so that is allowed for, and most of all for a bulk load.
 
 use std::time::Duration;
 
@@ -30,6 +30,12 @@ const LOSSES_MIN: u32 = 3;
 /// A node whose threads run for so long in each second may be filling its own link. That delays only some answers.
 const HARD_WORK: Duration = Duration::from_secs(1);
 
+/// How many times later than others `node` may be.
+pub(super) fn tolerance_for(node: &NodeEvidence) -> u32 {
+    let is_loading = node.report.as_ref().is_some_and(|it| it.is_loading() && !it.pivotal);
+    if is_loading { CRAWL } else { 1 }
+}
+
 /// How `node` is slow at this moment, if it is, beside those of `members` that are not itself.
 /// Its link may be `leeway` times worse than is usual.
 pub(crate) fn diagnose(
@@ -40,13 +46,14 @@ pub(crate) fn diagnose(
     let is_other =
         |other: &&NodeEvidence| other.member_info.member.node != node.member_info.member.node;
     let others = Vec::from_iter(members.iter().copied().filter(is_other));
-    let own = vigour(node);
+    let (own, usual_limit, tolerance) = (vigour(node), limit, tolerance_for(node));
+    let limit = limit * tolerance;
     if own.is_stuck && others.iter().any(|other| !vigour(other).is_stuck) {
         return Some(Slowness::Stuck);
     }
 
-    let is_punctual = |it: &&NodeEvidence| it.contact.prompt && vigour(it).lateness < limit;
-    if own.lateness >= limit * CRAWL && others.iter().any(is_punctual) {
+    let is_punctual = |it: &&NodeEvidence| it.contact.prompt && vigour(it).lateness < usual_limit;
+    if own.lateness >= usual_limit * CRAWL && others.iter().any(is_punctual) {
         return Some(Slowness::Late);
     }
 
@@ -66,7 +73,8 @@ pub(crate) fn diagnose(
     let limit = limit * (1 + usual_losses);
     // The answers of peers that run in fits and starts look just like losses.
     let late_peers = others.iter().filter(|it| vigour(it).lateness >= limit || !it.contact.prompt);
-    if own.losses.now >= LOSSES_MIN * (leeway + usual_losses) && late_peers.count() < 2 {
+    if own.losses.now >= LOSSES_MIN * (leeway * tolerance + usual_losses) && late_peers.count() < 2
+    {
         return Some(Slowness::Late);
     }
 

@@ -96,6 +96,26 @@ fn a_slow_node_is_out_within_three_seconds_and_named_and_stays_out_until_it_is_w
     });
 }
 
+/// A hub is not excused, and neither is a node that crawls.
+#[test]
+fn a_node_that_is_late_during_its_own_bulk_load_stays_until_that_has_ended() {
+    simulate(0..8, |world| async move {
+        let limps = [Limp::Delay(30), Limp::Fits(40, 60), Limp::Delay(30), Limp::Delay(400)];
+        let (case, count) = (world.seed() as usize % 4, [3, 8][world.seed() as usize / 4 % 2]);
+        let cluster = start(&world, Shape::new(count, 4)).await;
+        let (epoch, loader) = (settle_in(&cluster).await, membership(&cluster, 2));
+        loader.set_pivotal(case == 2);
+        let course = async {
+            let loading = loader.begin_bulk_load();
+            world.sleep(seconds(if case < 2 { 15 } else { 3 })).await;
+            assert_eq!(evictions_after(&cluster, epoch).is_empty(), case < 2);
+            drop(loading);
+            world.within(seconds(5), cluster.members((1..=count).filter(|&it| it != 2))).await;
+        };
+        during(limps[case].afflict(&cluster, cluster.node(2)), course).await;
+    });
+}
+
 #[test]
 fn when_all_are_equally_slow_nothing_moves() {
     simulate(0..21, |world| async move {

@@ -302,6 +302,7 @@ fn about_slow_instance(instance: &InstanceStatus, slowness: Slowness) -> String 
         Slowness::Late => "Look at its network, and at whatever stops its process.",
         Slowness::Starved => "Look at what else runs on its machine.",
         Slowness::Stuck => "Restart it.",
+        Slowness::Loading => "Wait for that to end.",
     };
     format!("Instance {} is {slowness}. {fate} {remedy}", instance.id)
 }

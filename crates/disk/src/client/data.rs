@@ -151,6 +151,12 @@ impl DataClient {
         }
     }
 
+    /// Calls back the requests of this priority whose futures have been dropped. Some may have taken effect, but from the return
+    /// on none can, unless the client was closed. Behind a long queue that takes only a new session, which also empties the link.
+    pub async fn withdraw_abandoned(&self, priority: Priority) {
+        self.path(priority).withdraw_abandoned().await;
+    }
+
     /// Waits until the disk has accepted this client. From then on, no write of the member's
     /// earlier, closed clients can land.
     pub async fn ready(&self) -> Result<(), Error> {
@@ -169,6 +175,10 @@ impl DataClient {
     /// The age of the oldest request that has yet to be answered.
     pub fn longest_wait(&self) -> Duration {
         self.0.paths.iter().map(Pipeline::longest_wait).max().unwrap_or_default()
+    }
+
+    pub fn longest_wait_of(&self, priority: Priority) -> Duration {
+        self.path(priority).longest_wait()
     }
 
     /// How many requests of this priority have yet to be answered.
@@ -245,14 +255,19 @@ fn divert_reads(runtime: &Runtime, path: &Pipeline<DataRequest>, others: &[Pipel
     }
 }
 
-/// Waits until the connection is silent although a new one can be made, or is refused. One that is
+/// Waits until the connection is silent, or has withdrawn requests, although a new one can be made or is refused. One that is
 /// merely late answers sooner than a handshake ends.
 async fn outdone(dialer: &mut Dialer, path: &Pipeline<DataRequest>) {
     loop {
-        path.silence(dialer.settings.data_silence).await;
+        let is_silent = tokio::select! {
+            biased;
+            () = path.silence(dialer.settings.data_silence) => true,
+            () = path.withdrawal_begins() => false,
+        };
         tokio::select! {
             biased;
-            () = path.stirs() => {}
+            () = path.stirs(), if is_silent => {}
+            () = path.withdrawals_end(), if !is_silent => {}
             () = dialer.dial_ahead() => return,
         }
     }

@@ -1,8 +1,9 @@
 //! Requests that wait for their answers, across any number of connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transport::{Connection, FrameReader, Outbox};
 use serde::Serialize;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::protocol::{self, Reply, RequestId};
 use crate::{Error, Settings};
@@ -47,12 +48,15 @@ pub(super) struct Pipeline<Request> {
     state: Watched<State<Request>>,
     backlog_requests: usize,
     backlog_bytes: usize,
+    withdrawal: Arc<Notify>,
 }
 
 struct State<Request> {
     next_id: RequestId,
     waiting: BTreeMap<RequestId, Waiting<Request>>,
     waiting_bytes: usize,
+    /// Those that the next connection does not send again.
+    withdrawn: BTreeSet<RequestId>,
     /// The current connection's, if there is one.
     outbox: Option<Outbox>,
     /// The later of the disk's last sign of life and the last time that nothing was waiting.
@@ -88,6 +92,7 @@ impl<Request: Serialize> Pipeline<Request> {
             next_id: RequestId::default(),
             waiting: BTreeMap::new(),
             waiting_bytes: 0,
+            withdrawn: BTreeSet::new(),
             outbox: None,
             heard: runtime.now(),
             ended: None,
@@ -97,6 +102,7 @@ impl<Request: Serialize> Pipeline<Request> {
             state: Watched::new(state),
             backlog_requests: settings.backlog_requests,
             backlog_bytes: settings.backlog_bytes,
+            withdrawal: Arc::default(),
         }
     }
 
@@ -127,6 +133,9 @@ impl<Request: Serialize> Pipeline<Request> {
     pub async fn run(&self, connection: Connection, given_up: impl Future<Output = ()>) -> Error {
         let outbox = Outbox::default();
         self.state.update(|state| {
+            for id in mem::take(&mut state.withdrawn) {
+                state.waiting_bytes -= state.waiting.remove(&id).map_or(0, |it| it.payload.len());
+            }
             for (id, waiting) in &state.waiting {
                 protocol::send(&outbox, &(id, &waiting.request), &waiting.payload);
             }
@@ -187,6 +196,29 @@ impl<Request: Serialize> Pipeline<Request> {
                 }
             }
         });
+    }
+
+    /// Returns once the requests whose futures have been dropped are answered, or a new connection has done without them.
+    pub async fn withdraw_abandoned(&self) {
+        let ids = self.state.update(|state| {
+            state.withdrawn.retain(|id| state.waiting.contains_key(id));
+            let abandoned = state.waiting.iter().filter(|(_, it)| it.reply.is_closed());
+            state.withdrawn.extend(abandoned.map(|(id, _)| *id));
+            state.withdrawn.clone()
+        });
+        self.withdrawal.notify_one();
+        let is_over = |state: &State<Request>| !ids.iter().any(|it| state.waiting.contains_key(it));
+        self.state.wait_for(|state| is_over(state).then_some(())).await;
+    }
+
+    pub async fn withdrawal_begins(&self) {
+        self.withdrawal.notified().await;
+    }
+
+    pub async fn withdrawals_end(&self) {
+        let is_over =
+            |it: &State<Request>| !it.withdrawn.iter().any(|id| it.waiting.contains_key(id));
+        self.state.wait_for(|state| is_over(state).then_some(())).await;
     }
 
     /// Waits until requests have waited for `patience` with no sign of life.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use conclave_runtime::Runtime;
 use conclave_transport::{Connection, Credentials, Purpose};
 
@@ -29,6 +30,22 @@ impl DataProbe {
 
     /// Has the threads that serve blocks echo a long message. It waits while the disk is unreachable.
     pub async fn sound(&mut self) -> Result<(), Error> {
+        self.sound_with(async |connection| connection.sound().await).await
+    }
+
+    /// The same with a short message, if there is a connection. That shows any delay, and is no burden to a narrow link.
+    pub async fn sound_briefly(&mut self) -> Result<(), Error> {
+        self.sound_with(async |connection| {
+            connection.writer.send(&Bytes::new()).await?;
+            connection.reader.next().await.map(drop)
+        })
+        .await
+    }
+
+    async fn sound_with(
+        &mut self,
+        exchange: impl AsyncFnOnce(&mut Connection) -> Result<(), conclave_transport::Error>,
+    ) -> Result<(), Error> {
         let Some(mut kept) = self.connection.take() else { return self.sound_anew().await };
         let (runtime, patience) = (self.dialer.runtime.clone(), self.dialer.settings.data_silence);
         // After a cut, a new connection works long before the old one sends again.
@@ -38,7 +55,7 @@ impl DataProbe {
         };
         tokio::select! {
             biased;
-            outcome = kept.sound() => outcome?,
+            outcome = exchange(&mut kept) => outcome?,
             Ok(()) = rival => return Ok(()),
         }
         self.connection = Some(kept);

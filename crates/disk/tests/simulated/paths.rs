@@ -54,3 +54,34 @@ fn a_frozen_device_shows_as_silence_although_its_server_answers() {
         world.within(5 * SECOND, writing).await.unwrap();
     });
 }
+
+/// The link would take 20 s for them. Some have landed, and none lands on what another path writes afterwards.
+#[test]
+fn withdrawn_writes_leave_the_link_and_land_on_no_later_one() {
+    simulate(0..8, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (rig, boot) = Rig::open(&world).await;
+        let data = rig.client(ONE, boot);
+        data.ready().await.unwrap();
+        match world.seed() % 2 {
+            0 => world.limit_link_speed(&rig.server, 100_000),
+            _ => rig.drive.set_speed(DeviceSpeed { service: SECOND / 25, ..Default::default() }),
+        }
+        (0..500).for_each(|n| drop(data.write(n * BLOCK, block(1), Durable, Background)));
+        let wanted = data.write(500 * BLOCK, block(3), Durable, Background);
+        world.sleep(SECOND).await;
+        world.within(2 * SECOND, data.withdraw_abandoned(Background)).await;
+        world.within(SECOND, wanted).await.unwrap();
+        world.limit_link_speed(&rig.server, 1 << 40);
+        rig.drive.repair();
+        let all = Bytes::from(block(2).repeat(250));
+        for first in [250, 0] {
+            data.write(first * BLOCK, all.clone(), Durable, Redo).await.unwrap();
+        }
+        world.sleep(30 * SECOND).await;
+        for first in [250, 0] {
+            assert!(data.read(first * BLOCK, all.len(), Redo).await.unwrap() == all);
+        }
+        assert_eq!(data.waiting(Background), 0);
+    });
+}

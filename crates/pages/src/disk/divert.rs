@@ -1,7 +1,8 @@
 //! Choosing where a batch of pages goes: to the data file, or past a slow pair to the off-load files.
 //!
-//! A write cannot be called back. One that is waited for no longer is a *straggler*, and pins its pages until it ends: they
-//! stay with this owner, and all their writes are off-loaded. So it lands on no newer one (invariant 3).
+//! A write that a slow pair has not finished is withdrawn, which empties that pair's links, but takes a few round trips to it. Until
+//! then it is a *straggler*, and pins its pages: they stay with this owner, and all their writes are off-loaded. So it lands
+//! on no newer one (invariant 3).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,9 @@ use bytes::Bytes;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::BLOCK_SIZE;
+use futures::FutureExt;
 use futures::future::join_all;
+use tokio::sync::oneshot;
 
 use super::PageWriter;
 use crate::error::Error;
@@ -54,25 +57,38 @@ impl PageWriter {
     ) -> Result<(), Error> {
         let (runtime, pages) = (&self.context.runtime, || parts.iter().flat_map(|it| it.pages));
         let is_slow = || self.file.is_slow_at(parts[0].pages[0]);
-        loop {
+        // Making a file takes stamps, which must not wait behind the first attempt. If none can be made, the second has to end.
+        let mut is_first = true;
+        let write = 'attempts: loop {
             let is_pinned = pages().any(|&it| self.cache.find(it).is_some_and(|it| it.is_pinned()));
             if (is_pinned || is_slow()) && self.offload(parts, priority).await? {
                 return Ok(());
-            } else if !is_pinned {
-                break;
+            } else if is_pinned {
+                runtime.sleep(LOOK_INTERVAL).await;
+                continue;
             }
-            runtime.sleep(LOOK_INTERVAL).await;
-        }
-        let writes = Vec::from_iter(parts.iter().flat_map(|it| it.writes.clone()));
-        let file = self.file.clone();
-        let mut write = runtime.spawn_owned(async move { file.write(writes, priority).await });
-        loop {
-            if let Ok(outcome) = runtime.timeout(LOOK_INTERVAL, &mut write).await {
-                return outcome.map_err(|_| Error::Evicted)?;
-            } else if is_slow() && self.offload(parts, priority).await? {
-                break;
+            is_first &= !is_slow();
+            let writes = Vec::from_iter(parts.iter().flat_map(|it| it.writes.clone()));
+            let (file, (wanted, given_up)) = (self.file.clone(), oneshot::channel::<()>());
+            let write =
+                async move { file.write_unless(writes, priority, given_up.map(drop)).await };
+            let (mut write, mut wanted) = (runtime.spawn_owned(write), Some(wanted));
+            loop {
+                if let Ok(outcome) = runtime.timeout(LOOK_INTERVAL, &mut write).await {
+                    match outcome.map_err(|_| Error::Evicted)?? {
+                        true => return Ok(()),
+                        false => continue 'attempts,
+                    }
+                } else if is_slow() {
+                    wanted.take_if(|_| {
+                        std::mem::take(&mut is_first) && self.file.offload().may_be_made()
+                    });
+                    if self.offload(parts, priority).await? {
+                        break 'attempts write;
+                    }
+                }
             }
-        }
+        };
         runtime.probe("pages: a write was left to straggle");
         let (writer, pages) = (self.clone(), Vec::from_iter(pages().copied()));
         self.set_pinned(&pages, true);

@@ -164,8 +164,7 @@ impl Recovery {
                 self.agree_on_pass(roster, pass, wanted, !suspects.is_empty(), cover).await;
             if !all_wanted.is_empty() {
                 let asked = self.context.runtime.now() - started;
-                let plan =
-                    Plan { roster, pass, logs: &logs, partitions, all_wanted };
+                let plan = Plan { roster, pass, logs: &logs, partitions, all_wanted };
                 let warm_spare = cover.as_ref().map(|&(node, _)| node);
                 has_stood_in |= warm_spare == Some(self.context.me.node);
                 let lost_pages = match cover {

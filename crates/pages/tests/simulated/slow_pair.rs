@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
-use conclave_pages::{Error, Mode, OFFLOAD_PREFIX, PageId};
-use conclave_runtime::Bug;
-use conclave_simulator::{DeviceSpeed, World, catch_bug_by, simulate};
+use conclave_pages::{Error, Event, Mode, OFFLOAD_PREFIX, Observation, PageId};
+use conclave_runtime::{Bug, Watched};
+use conclave_simulator::{DeviceSpeed, NetworkPath, World, catch_bug_by, simulate};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
@@ -98,6 +98,8 @@ async fn commits_go_on_beside(world: World, votes: usize, speed: u64) {
     limit(&rig, &pair, QUICK);
     world.within(PATIENCE, rig.cluster.whole()).await;
     await_write_back(&rig).await;
+    let is_suspended = || rig.life(2).membership.view().suspended_vote_slots().next().is_some();
+    world.until(PATIENCE, || !is_suspended()).await;
     checkpoint(&rig).await;
     restart_all(&rig).await;
     rig.verify_on(3).await;
@@ -114,21 +116,54 @@ fn no_commit_waits_for_a_pair_that_crawls_with_or_without_a_vote() {
     catch_bug_by(Bug("SlowPairIsWaitedFor"), &["a commit waited"], 0..1, commits_go_on);
 }
 
-/// Making an off-load file takes stamps, which wait for the slow disks. The log is full before then.
+/// Making an off-load file takes stamps, which would wait behind the writes that are on their way to the slow disks.
 #[test]
-#[should_panic(expected = "a commit waited")]
-fn known_issue_no_commit_waits_for_a_pair_that_barely_moves() {
+fn no_commit_waits_for_a_pair_that_barely_moves() {
     simulate(0..2, |world| {
         let votes = world.seed() as usize % 2;
         commits_go_on_beside(world, votes, SLOWEST_CRAWL)
     });
 }
 
-/// Only one of the two can go offline, and the logs need the other.
+/// Only one of the two could go offline, and the logs would need the other.
 #[test]
-#[should_panic(expected = "commits crawl")]
-fn known_issue_commits_pass_a_slow_pair_whose_disks_both_vote() {
-    simulate(0..1, |world| commits_go_on_beside(world, 2, CRAWL));
+fn commits_pass_a_slow_pair_whose_disks_both_vote() {
+    let both_vote = |world| commits_go_on_beside(world, 2, CRAWL);
+    simulate(0..2, both_vote);
+    catch_bug_by(Bug("SlowPairKeepsItsVoteSlots"), &["commits crawl"], 0..1, both_vote);
+}
+
+/// The logs are on just the three other vote disks then. One of those fails, with or without the writer.
+#[test]
+fn suspended_vote_slots_stand_in_for_one_that_fails() {
+    simulate(0..6, |world| async move {
+        let (rig, pair) = start(&world, 2).await;
+        let view = || rig.life(1).membership.view();
+        limit(&rig, &pair, CRAWL);
+        let deadline = world.elapsed() + 5 * SECOND;
+        while !view().suspended_vote_slots().eq(pair.clone()) {
+            assert!(world.elapsed() < deadline, "the logs still wait for the pair");
+            change(&rig, 2, rig.workload.page(0)).await.unwrap();
+        }
+        change_all(&rig).await;
+        let other = view().vote_disks().find(|it| !pair.contains(it)).unwrap();
+        let mut victims = vec![rig.cluster.disk(other.0)];
+        match world.seed() % 3 {
+            0 => {}
+            1 => victims.push(rig.cluster.node(2)),
+            _ => victims.extend(rig.cluster.nodes()),
+        }
+        victims.iter().for_each(|it| it.cut_power());
+        limit(&rig, &pair, QUICK);
+        rig.cluster.nodes().iter().for_each(|it| it.revive());
+        world.sleep(10 * SECOND).await;
+        world.within(5 * SECOND, change(&rig, 1, rig.workload.page(0))).await.unwrap();
+        rig.verify_on(3).await;
+        world.heal_and_demand(PATIENCE, rig.cluster.whole()).await;
+        restart_all(&rig).await;
+        rig.verify_on(2).await;
+        assert_eq!(flaws(&check(&rig, false).await), []);
+    });
 }
 
 /// Leaves the last writes of the slow pair's pages in off-load files alone, and in no log.
@@ -276,7 +311,63 @@ fn no_page_is_lost_while_pairs_crawl_in_turn_and_machines_fail() {
     ]);
 }
 
+/// The pair is so far away that a write takes long to withdraw. Another member asks for all pages just then.
+async fn pages_are_wanted_while_their_writes_straggle(world: World) {
+    let (rig, pair) = start(&world, 0).await;
+    for disk in pair.iter().map(|it| rig.cluster.disk(it.0)) {
+        world.delay_path(
+            &rig.cluster.node(2),
+            &disk,
+            NetworkPath::DiskData,
+            2 * SECOND..3 * SECOND,
+        );
+    }
+    change_all(&rig).await;
+    let take_all = async {
+        while world.probe_count("pages: a write was left to straggle") == 0 {
+            world.sleep(SECOND / 100).await;
+        }
+        rig.on(3, |pages, _| async move {
+            let all = Vec::from_iter((0..PAGES).map(|page| (PageId(page), Mode::Exclusive)));
+            pages.claim(pages.age_now()).acquire(&all).await.unwrap();
+        })
+        .await;
+    };
+    tokio::join!(biased; checkpoint(&rig), take_all);
+    rig.verify_on(3).await;
+}
+
 #[test]
 fn a_page_that_leaves_while_its_write_straggles_is_caught() {
-    catch_bug_by(Bug("StragglerPinsNothing"), &["straggled"], 0..12, pairs_crawl_in_turn);
+    let scenario = pages_are_wanted_while_their_writes_straggle;
+    simulate(0..2, scenario).assert_reached(&["pages: a recall waited for a straggler"]);
+    catch_bug_by(Bug("StragglerPinsNothing"), &["straggled"], 0..1, scenario);
+}
+
+/// The writes that are given up would take half a minute.
+async fn writes_are_withdrawn(world: World) {
+    let (rig, pair) = start(&world, 0).await;
+    limit(&rig, &pair, CRAWL / 2);
+    let pinned = Watched::new(None::<i64>);
+    let counted = pinned.clone();
+    world.observe(move |_, observation: &Observation| {
+        if let Event::Straggling { is_in_flight, .. } = observation.event {
+            counted.update(|it| *it.get_or_insert(0) += if is_in_flight { 1 } else { -1 });
+        }
+    });
+    change_all(&rig).await;
+    checkpoint(&rig).await;
+    world.until(5 * SECOND, || pinned.get() == Some(0)).await;
+    world.observe(move |_, event: &conclave_disk::Event| {
+        if let conclave_disk::Event::Written { disk, .. } = event {
+            assert!(!pair.contains(disk), "a withdrawn write has landed");
+        }
+    });
+    world.sleep(30 * SECOND).await;
+}
+
+#[test]
+fn a_withdrawn_write_lands_no_more() {
+    simulate(0..2, writes_are_withdrawn).assert_reached(&["storage: a write was withdrawn"]);
+    catch_bug_by(Bug("WithdrawnWritesGoOn"), &["has landed"], 0..1, writes_are_withdrawn);
 }

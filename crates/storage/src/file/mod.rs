@@ -320,32 +320,58 @@ impl File {
         self.write_pieces(writes, true, priority).await
     }
 
+    /// Like [`File::write_many`], for a file on pairs, unless it is `given_up` first. It then returns false, once nothing more
+    /// of it can land. Its copies may differ as after a writer's death, until their owner writes those blocks again.
+    pub async fn write_many_unless(
+        &self,
+        writes: Vec<(u64, Bytes)>,
+        priority: Priority,
+        given_up: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<bool, Error> {
+        let file = self.clone();
+        let write = async move {
+            let Some((access, puts)) = file.puts_for(writes, false).await? else { return Ok(true) };
+            assert_eq!(access.map.options.placement, Placement::Pairs, "storage invariant 9");
+            file.node.disks.write_many_unless(&puts, priority, given_up).await
+        };
+        unstoppable(&self.node.runtime, write).await
+    }
+
     async fn write_pieces(
         &self,
         writes: Vec<(u64, Bytes)>,
         is_fresh: bool,
         priority: Priority,
     ) -> Result<(), Error> {
-        assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
         let file = self.clone();
         let write = async move {
-            writes
-                .iter()
-                .try_for_each(|(offset, data)| file.require_blocks(*offset, data.len()))?;
-            let Some((offset, data)) =
-                writes.iter().max_by_key(|(offset, data)| offset.saturating_add(data.len() as u64))
-            else {
+            let Some((access, puts)) = file.puts_for(writes, is_fresh).await? else {
                 return Ok(());
             };
-            let access = file.access_to(*offset, data.len()).await?;
-            let mut puts = Vec::new();
-            for (offset, data) in writes {
-                file.for_each_put(&access, (offset, data), is_fresh, |_, put| puts.push(put));
-            }
             let write = || file.node.disks.write_many(&puts, priority);
             file.on_enough_disks(&access, write).await
         };
         unstoppable(&self.node.runtime, write).await
+    }
+
+    /// `None` if there are no `writes`.
+    async fn puts_for(
+        &self,
+        writes: Vec<(u64, Bytes)>,
+        is_fresh: bool,
+    ) -> Result<Option<(Access<'_>, Vec<Put>)>, Error> {
+        assert_eq!(self.cached.kind, Kind::Database, "storage invariant 5: a write has no intent");
+        writes.iter().try_for_each(|(offset, data)| self.require_blocks(*offset, data.len()))?;
+        let Some((offset, data)) =
+            writes.iter().max_by_key(|(offset, data)| offset.saturating_add(data.len() as u64))
+        else {
+            return Ok(None);
+        };
+        let (access, mut puts) = (self.access_to(*offset, data.len()).await?, Vec::new());
+        for (offset, data) in writes {
+            self.for_each_put(&access, (offset, data), is_fresh, |_, put| puts.push(put));
+        }
+        Ok(Some((access, puts)))
     }
 
     async fn write_blocks(self, offset: u64, data: Bytes, priority: Priority) -> Result<(), Error> {

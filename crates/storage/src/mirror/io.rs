@@ -3,7 +3,7 @@
 //! Nothing here times out. A request to a dead disk ends when the disk is taken offline, which
 //! closes its client; it is then tried again by the new routes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +14,7 @@ use conclave_cluster::Change;
 use conclave_disk::{
     DataClient, Error as DiskError, Pending, Priority, TRANSFER_MAX, WHOLE_BATCH_BLOCKS,
 };
-use conclave_runtime::Durability;
+use conclave_runtime::{Bug, Durability};
 use conclave_types::{BLOCK_SIZE, DiskId};
 use futures::future::join_all;
 use smallvec::SmallVec;
@@ -261,8 +261,38 @@ impl Disks {
 
     /// Like [`Disks::write`], but each disk is flushed once for many puts.
     pub async fn write_many(&self, puts: &[Put], priority: Priority) -> Result<Skipped, Error> {
-        let (_tracked, mut skipped, mut puts) =
-            (self.track(puts).await?, Vec::new(), puts.to_vec());
+        let _tracked = self.track(puts).await?;
+        Ok(Skipped { puts: self.send_many(puts, priority).await?, _tracked })
+    }
+
+    /// The same, unless it is `given_up` first. It then returns false, once none of `puts` can land any more.
+    pub async fn write_many_unless(
+        &self,
+        puts: &[Put],
+        priority: Priority,
+        given_up: impl Future<Output = ()>,
+    ) -> Result<bool, Error> {
+        let _tracked = self.track(puts).await?;
+        tokio::select! {
+            biased;
+            sent = self.send_many(puts, priority) => return sent.map(|_| true),
+            () = given_up => self.runtime.probe("storage: a write was withdrawn"),
+        }
+        if !self.runtime.planted(Bug("WithdrawnWritesGoOn")) {
+            let (routes, disks) =
+                (self.routes()?, BTreeSet::from_iter(puts.iter().map(|it| it.disk)));
+            let clients = disks.into_iter().filter_map(|disk| routes.client(disk));
+            join_all(Vec::from_iter(clients.map(|it| it.withdraw_abandoned(priority)))).await;
+        }
+        self.routes().map(|_| false)
+    }
+
+    async fn send_many(
+        &self,
+        puts: &[Put],
+        priority: Priority,
+    ) -> Result<Vec<(Absence, Range<u64>)>, Error> {
+        let (mut skipped, mut puts) = (Vec::new(), puts.to_vec());
         puts.sort_by_key(|put| put.disk);
         let to_one_disk = |puts| async move {
             if self.send_and_flush(puts, priority).await? {
@@ -274,7 +304,7 @@ impl Disks {
         for end in join_all(puts.chunk_by(|a, b| a.disk == b.disk).map(to_one_disk)).await {
             skipped.extend(end?);
         }
-        Ok(Skipped { puts: skipped, _tracked })
+        Ok(skipped)
     }
 
     /// Makes one attempt at one disk's puts, and returns whether they are durable. A client speaks

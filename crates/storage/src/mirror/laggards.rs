@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_cluster::Change;
+use conclave_disk::{DataClient, Priority};
 use conclave_types::DiskId;
 use parking_lot::Mutex;
 
@@ -20,6 +21,10 @@ const GLANCES_KEPT: u32 = 10;
 /// Two that are equally slow may each take the members' batches in another order.
 const GLANCES_AT_MIRRORS: usize = 12;
 
+/// A vote disk is late with the logs while its quickest write takes so long, and so many times as long as most others' do.
+const LOG_WAIT_MIN: Duration = Duration::from_millis(10);
+const LOG_FACTOR: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct Lags(Mutex<BTreeMap<DiskId, Lag>>);
 
@@ -29,6 +34,12 @@ struct Lag {
     behind: u16,
     /// The longest wait at each glance, the latest first.
     waits: [Duration; GLANCES_AT_MIRRORS],
+    /// Since the last glance.
+    quickest_log_write: Option<Duration>,
+    /// The last that was known, or else for how long the logs have waited for it.
+    log_pace: Duration,
+    /// At how many glances in a row it has been late with the logs.
+    late_with_logs: u32,
 }
 
 impl Lags {
@@ -45,6 +56,26 @@ impl Lags {
             all.entry(disk)
                 .and_modify(|lag| lag.behind = (lag.behind << 1 | is_behind) % (1 << GLANCES_KEPT));
         }
+        glance_at_logs(routes, &mut all);
+    }
+
+    /// Whether this member's log finds `disk` slow. Its other writes may just have filled its own link, or that disk's queue.
+    pub fn is_late_with_logs(&self, disk: DiskId) -> bool {
+        self.0.lock().get(&disk).is_some_and(|it| it.late_with_logs >= 2)
+    }
+
+    pub fn note_log_write(&self, disk: DiskId, took: Duration) {
+        let mut all = self.0.lock();
+        let quickest = &mut all.entry(disk).or_default().quickest_log_write;
+        *quickest = Some(took.min(quickest.unwrap_or(took)));
+    }
+
+    /// The disks of the pairs that set the pace of this member's log, which can pass only one of the two.
+    pub fn pairs_late_with_logs(&self, routes: &Routes) -> Vec<DiskId> {
+        let all = self.0.lock();
+        let is_late = |disk| all.get(disk).is_some_and(|it| it.late_with_logs >= GLANCES_BEHIND);
+        let pairs = routes.view.mirror_sets.iter().filter(|pair| pair.iter().all(is_late));
+        pairs.flatten().copied().collect()
     }
 
     /// Those with a long wait at the last two glances, and far longer than most others have had lately. Behind this
@@ -59,6 +90,25 @@ impl Lags {
             wait >= WAIT_MIN && 2 * quicker.count() >= all.len() - 1
         };
         all.keys().copied().filter(is_far_behind).collect()
+    }
+}
+
+fn glance_at_logs(routes: &Routes, lags: &mut BTreeMap<DiskId, Lag>) {
+    let (mut paces, mut busy) = (Vec::new(), Vec::new());
+    for (disk, lag) in lags.iter_mut().filter(|it| routes.view.has_online_vote_slot(*it.0)) {
+        let waited = routes.client(*disk).map(|it| it.longest_wait_of(Priority::Redo));
+        if let Some(pace) = lag.quickest_log_write.take().or(waited.filter(|it| !it.is_zero())) {
+            lag.log_pace = pace;
+            busy.push(*disk);
+        }
+        paces.push(lag.log_pace);
+    }
+    paces.sort_unstable();
+    let limit =
+        paces.get(paces.len() / 2).map_or(LOG_WAIT_MIN, |it| LOG_WAIT_MIN.max(*it * LOG_FACTOR));
+    for (disk, lag) in lags {
+        let is_late = busy.contains(disk) && lag.log_pace >= limit;
+        lag.late_with_logs = if is_late { lag.late_with_logs + 1 } else { 0 };
     }
 }
 
@@ -94,13 +144,16 @@ impl Disks {
         }
         // If the way to it is blocked, all members together find out whether the disk goes, or this member.
         self.membership.doubt_data_paths();
-        for client in clients.iter().filter(|it| {
-            it.silent_for() < self.membership.settings().suspicion
-                || self.membership.data_path_works(it.disk())
-        }) {
+        for client in clients.iter().filter(|it| self.is_at_fault(it)) {
             self.runtime.probe("storage: a disk is far slower than its mirrors");
             let (disk, boot) = (client.disk(), client.boot());
             self.complain(&routes, disk, Change::DiskFailed { disk, boot });
         }
+    }
+
+    /// Whether the disk is what keeps `client` waiting, and not a cut on the way to it.
+    pub(super) fn is_at_fault(&self, client: &DataClient) -> bool {
+        client.silent_for() < self.membership.settings().suspicion
+            || self.membership.data_path_works(client.disk())
     }
 }

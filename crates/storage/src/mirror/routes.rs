@@ -376,8 +376,11 @@ impl Disks {
         loop {
             for _ in 0..GLANCES {
                 self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
-                self.lags.glance(&*self.routes()?);
+                let routes = self.routes()?;
+                self.lags.glance(&routes);
                 self.note_slow(self.lags.far_behind_most());
+                self.note_slow(self.lags.pairs_late_with_logs(&routes));
+                self.suspend_slow_vote_slots(&routes);
                 if self.any_client(|client| client.silent_for() > WATCH_INTERVAL / 2) {
                     self.membership.doubt_data_paths();
                 }

@@ -2,23 +2,33 @@
 //!
 //! Nothing more is written to a slow pair, so its waits soon say nothing. A disk therefore counts as slow until it has passed
 //! a trial of long reads.
+//!
+//! A log can pass only one failure group, and only one disk of a pair can go offline. So the vote slots of a slow pair are
+//! suspended, unless that one disk has its only vote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use conclave_cluster::Change;
 use conclave_disk::{Priority, TRANSFER_MAX};
-use conclave_types::DiskId;
+use conclave_runtime::Bug;
+use conclave_types::{DiskId, Level};
 use futures::future::join_all;
 
 use super::Disks;
+use super::routes::Routes;
 use crate::Error;
 
 /// A read of the trial may take this long, or else so many times as long as the same from a disk that is not slow.
 const TRIAL_TIME: Duration = Duration::from_millis(250);
 const TRIAL_FACTOR: u32 = 4;
 /// The short ones spare a disk that is still slow the long ones.
-const TRIAL_BYTES: [usize; 3] = [TRANSFER_MAX / 16, TRANSFER_MAX / 4, TRANSFER_MAX];
+const TRIAL_BYTES: [usize; 4] =
+    [TRANSFER_MAX / 64, TRANSFER_MAX / 16, TRANSFER_MAX / 4, TRANSFER_MAX];
 const TRIAL_PAUSE: Duration = Duration::from_secs(5);
+
+/// A trial shows little of a slow device, and pages that are written back do. So a vote slot returns only after so long.
+const SUSPENSION: Duration = Duration::from_secs(30);
 
 impl Disks {
     pub fn slow_disks(&self) -> BTreeSet<DiskId> {
@@ -56,6 +66,51 @@ impl Disks {
                 }
             };
             join_all(self.slow_disks().into_iter().map(trial)).await;
+        }
+    }
+
+    pub(super) fn suspend_slow_vote_slots(&self, routes: &Routes) {
+        let view = &routes.view;
+        if view.level < Level::V0_6 || self.runtime.planted(Bug("SlowPairKeepsItsVoteSlots")) {
+            return;
+        }
+        for pair in view.mirror_sets.iter().filter(|it| self.are_slow(it.iter().copied())) {
+            let votes = pair.iter().filter(|it| view.disks[it].vote).count();
+            let is_needed = |disk: &DiskId| {
+                view.is_online(*disk)
+                    && self.lags.is_late_with_logs(*disk)
+                    && (votes > 1 || view.irreplaceable_since(*disk).is_some())
+                    && routes.client(*disk).is_some_and(|it| self.is_at_fault(it))
+            };
+            let disks = Vec::from_iter(pair.iter().copied().filter(is_needed));
+            if view.can_suspend_any(&disks) {
+                self.complain(routes, disks[0], Change::SuspendVoteSlots(disks));
+            }
+        }
+    }
+
+    /// It needs no metadata, since a takeover may be waiting for those vote slots.
+    pub async fn resume_quick_vote_slots(&self) -> Result<(), Error> {
+        let mut slow_at = BTreeMap::new();
+        loop {
+            if slow_at.is_empty() {
+                self.view_when(|view| view.suspended_vote_slots().next().is_some()).await?;
+            }
+            let (view, now, slow) = (self.view()?, self.runtime.now(), self.slow_disks());
+            slow_at.retain(|disk, _| view.suspended_vote_slots().any(|it| it == *disk));
+            for disk in view.suspended_vote_slots() {
+                if !slow_at.contains_key(&disk) || slow.contains(&disk) {
+                    self.note_slow([disk]);
+                    slow_at.insert(disk, now);
+                }
+            }
+            if view.control == self.membership.me()
+                && !slow_at.is_empty()
+                && slow_at.values().all(|at| now - *at >= SUSPENSION)
+            {
+                drop(self.membership.propose(Change::ResumeVoteSlots).await);
+            }
+            self.runtime.sleep(SUSPENSION / 30).await;
         }
     }
 

@@ -179,8 +179,14 @@ impl Disks {
             let routes = self.routes()?;
             let Some(client) = routes.client(put.disk) else { return Ok(false) };
             self.count_ios(1);
+            let began = self.runtime.now();
             match put.send(client, Durability::Durable, priority).await {
-                Ok(()) => return Ok(true),
+                Ok(()) => {
+                    if priority == Priority::Redo {
+                        self.lags.note_log_write(put.disk, self.runtime.now() - began);
+                    }
+                    return Ok(true);
+                }
                 Err(DiskError::Overloaded) => self.runtime.sleep(OVERLOAD_PAUSE).await,
                 Err(error) => {
                     self.report_failed_write(&routes, client, &error);
@@ -194,8 +200,9 @@ impl Disks {
     pub fn report_lagging(&self, disk: DiskId) {
         let Ok(routes) = self.routes() else { return };
         self.membership.doubt_data_paths();
-        if let Some(client) = routes.client(disk).filter(|_| self.membership.data_path_works(disk))
-        {
+        let is_at_fault =
+            self.membership.data_path_works(disk) || self.membership.is_late_for_all(disk);
+        if let Some(client) = routes.client(disk).filter(|_| is_at_fault) {
             self.complain(&routes, disk, Change::DiskFailed { disk, boot: client.boot() });
         }
     }
