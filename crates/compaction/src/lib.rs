@@ -208,6 +208,7 @@ pub struct Compactor {
     spared_depths: Watched<BTreeMap<TreeId, usize>>,
     /// Held by the one compaction that may use the headroom, until its inputs are gone.
     headroom_turn: Arc<tokio::sync::Mutex<()>>,
+    is_cold: Watched<bool>,
 }
 
 impl Compactor {
@@ -226,7 +227,9 @@ impl Compactor {
             retirement,
             spared_depths,
             headroom_turn,
+            is_cold: Watched::default(),
         };
+        compactor.warm_up_as_a_newcomer();
         control::Controller::start(&compactor);
         compactor.runtime().spawn(
             compactor.clone().serve_bulk_transactions(compactor.database().flush_requests()),

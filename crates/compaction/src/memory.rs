@@ -27,6 +27,9 @@ const PROXY_ADVANTAGE: u64 = 2;
 /// A member that has been silent for so many ticks is no proxy.
 const SILENT_TICKS_MAX: u32 = 2;
 
+/// A newcomer counts as warm after so long, whatever it has loaded.
+const WARMING_MAX: Duration = Duration::from_secs(60);
+
 /// What the hub has heard of each member's memory for runs, and how many ticks ago.
 #[derive(Default)]
 pub(crate) struct Memories(BTreeMap<Member, (u64, u32)>);
@@ -44,10 +47,39 @@ impl Memories {
 }
 
 impl Compactor {
+    /// Whether this member has joined a running cluster, and is still loading its filters. Without them each look-up reads
+    /// every layer, so it has others look for it, and had better get no clients. The control node never says so, lest all do.
+    pub fn is_cold(&self) -> bool {
+        let database = self.database();
+        self.is_cold.get() && database.membership().view().control != database.me()
+    }
+
+    pub(crate) fn warm_up_as_a_newcomer(&self) {
+        let (compactor, view) = (self.clone(), self.database().membership().view());
+        if view.members_since == view.founded || view.control == self.database().me() {
+            return;
+        }
+        self.is_cold.set(true);
+        self.runtime().spawn(async move {
+            let (database, runtime) = (compactor.database(), compactor.runtime());
+            let warm_up = async {
+                if database.read_manifests().await.is_ok() && database.has_runs() {
+                    // By then the runs have their share of the memory.
+                    runtime.sleep(compactor.settings.tick).await;
+                    database.runs().warm_up().await;
+                    runtime.probe("memory: a newcomer has loaded its filters");
+                }
+            };
+            runtime.timeout(WARMING_MAX, warm_up).await.ok();
+            compactor.is_cold.set(false);
+        });
+    }
+
     pub(crate) fn choose_proxies(&self, memories: &[(Member, u64)]) {
         let (database, store) = (self.database(), self.database().runs());
         let most = memories.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
-        let is_needy = store.is_short_of_memory() && most / PROXY_ADVANTAGE >= store.memory();
+        let is_needy = self.is_cold()
+            || store.is_short_of_memory() && most / PROXY_ADVANTAGE >= store.memory();
         let wants_any = is_needy || self.runtime().buggify("memory: anybody is a proxy");
         let is_fit = |&&(member, bytes): &&(Member, u64)| {
             wants_any && member != database.me() && (bytes >= most / 4 * 3 || !is_needy)

@@ -7,6 +7,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use conclave_runtime::Watched;
 use conclave_storage::Priority;
 use conclave_types::KeyRange;
 use futures::future::try_join_all;
@@ -95,6 +96,8 @@ pub(crate) struct Residency {
     /// The memory that has been there for a while.
     steady_bytes: AtomicU64,
     is_short: AtomicBool,
+    /// See [`Store::warm_up`].
+    is_warming: Watched<bool>,
     /// The bits of the greatest worth that the last decision refused, for runs that come before the next.
     worth_refused: AtomicU64,
     trees: Mutex<Vec<Tree>>,
@@ -169,7 +172,8 @@ impl Residency {
         }
         candidates.sort_by(|one, other| other.worth.total_cmp(&one.worth));
         let memory = self.memory_bytes.load(Relaxed) as f64;
-        let steady = memory.min(self.steady_bytes.load(Relaxed) as f64 + memory * IDLE_GROWTH);
+        let growth = if self.is_warming.get() { 1.0 } else { IDLE_GROWTH };
+        let steady = memory.min(self.steady_bytes.load(Relaxed) as f64 + memory * growth);
         self.steady_bytes.store(steady.ceil() as u64, Relaxed);
         let mut used: u64 = layers.iter().flatten().map(|it| it.run.directory_bytes()).sum();
         let (mut worth_refused, mut needless_reads) = (0.0f64, 0.0);
@@ -305,15 +309,25 @@ impl Store {
         self.residency().is_short.load(Relaxed)
     }
 
+    /// Has the filters of the runs in use loaded as far as an idle member's would be in the end, and waits for that.
+    pub async fn warm_up(&self) {
+        self.residency().is_warming.set(true);
+        self.residency().is_warming.wait_until(|&is_warming| !is_warming).await;
+    }
+
     pub(crate) async fn keep_filters_resident(self) {
         let (runtime, interval) = (self.runtime(), self.settings().residency_interval);
         let mut pause = interval;
         loop {
             runtime.sleep(pause).await;
+            let was_warming = self.residency().is_warming.get();
             let mut decisions = self.residency().decide();
             decisions.iter().for_each(|it| it.run.shed(it.allowance));
             self.set_memory(self.memory());
             decisions.retain(|it| it.urgency > 0.0);
+            if decisions.is_empty() && was_warming {
+                self.residency().is_warming.set(false);
+            }
             decisions.sort_by(|one, other| other.urgency.total_cmp(&one.urgency));
             let deadline = runtime.now() + interval * INTERVALS_OF_LOADING;
             load_all(decisions.into_iter().take_while(|_| runtime.now() < deadline)).await;

@@ -26,6 +26,7 @@ impl Subject for Vitals {
     fn is_ready(&self) -> Result<(), String> {
         match self.readiness() {
             Readiness::Ready if self.clients.is_shedding() => Err("shedding its clients".into()),
+            Readiness::Ready if self.is_cold() => Err("warming up".into()),
             Readiness::Ready => Ok(()),
             other => Err(other.to_string()),
         }

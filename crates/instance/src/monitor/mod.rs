@@ -140,6 +140,10 @@ impl Vitals {
         }
     }
 
+    fn is_cold(&self) -> bool {
+        !self.clients.is_hub() && self.stack().is_some_and(|stack| stack.compactor.is_cold())
+    }
+
     pub fn readiness(&self) -> Readiness {
         let takes_work = self.clients.takes_work();
         self.phase.read(|phase| match phase {

@@ -20,6 +20,7 @@ mod backups;
 mod batches;
 mod blockers;
 mod bounds;
+mod busy_members;
 mod calm;
 mod checks;
 mod clearing;
