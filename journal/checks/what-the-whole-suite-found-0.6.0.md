@@ -31,4 +31,12 @@ The order now ends with the run, and routing asserts that. The three seeds are i
 
 The audit's `slow-pair` now waits for an off-load file and not for a write that happens to straggle. A second reading found it as strict: the delay, the load and the judge are the same.
 
+**A second reading of three fixes,** by somebody who did not write them. None was changed.
+
+| fix | verdict |
+|---|---|
+| A new ring's registers (bdb2438d) | Sound. The loop goes by the directory's vote layout alone. That is right only because the join is biased: the directory takes its layout before any write begins, so no other register has an older one. The first round always runs, since no view has zero vote slots. A second creator's versions are higher by their epoch. The gap that the table names is real for a ring that is only provided, since only loaded directories are renewed. It can cost a wait or a refusal, and no wrong answer. No test forces the return at that moment: only seed 18 met it. |
+| A recovery's window (1853d1f7) | Sound, and only speed rests on it. `finished` always has two entries, the subtractions cannot go below zero, and an empty interval gives a share of 1, since `min` drops a NaN. Its unit test has no stall, so it would pass without the fix. |
+| A round's end before the target (1747b1b3) | Sound. It only raises the progress, so a round may hurry, and no cut comes before its writes. The changed unit test keeps its old case and adds two. |
+
 **Trials that were not kept** are in [patches](../patches), against the commits of their day: the hub's scheduling, and the switches of open transactions.
