@@ -10,12 +10,12 @@
 //! sealer where it is. The payloads, joined, are the stretch as the codec has packed it.
 
 use bytes::{Buf, BufMut, Bytes};
-use conclave_types::{BLOCK_SIZE, Epoch, Member};
+use conclave_types::{BLOCK_SIZE, Epoch, Level, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::Lsn;
 use crate::block::{self, BODY_BYTES, Format, Label};
 use crate::quorum::{VOTE_SLOTS_MAX, VoteLayout};
+use crate::{Lsn, dense};
 
 const HEADER_BYTES: usize = 34;
 pub(crate) const PAYLOAD_BYTES: usize = BODY_BYTES - HEADER_BYTES;
@@ -25,6 +25,8 @@ pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 pub(crate) const FRAME_BLOCKS_MAX: usize = 256;
 
 const ZSTD_LEVEL: i32 = 1;
+/// One stretch in so many is packed in both ways, and the better way is kept until the next.
+const STRETCHES_PER_TRIAL: u32 = 48;
 
 /// A point between two frames.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub(crate) struct Boundary {
 enum Codec {
     Plain = 0,
     Zstd = 1,
+    /// Only from level 6 on.
+    Dense = 2,
 }
 
 /// What each block of a frame says of it.
@@ -94,7 +98,7 @@ impl Frame {
         let [length, packed_length, first_record] = [(); 3].map(|()| fields.get_u32_le());
         let start = Boundary { lsn, block: number.checked_sub(fields.get_u16_le().into())? };
         let durable = start.block.checked_sub(fields.get_u16_le().into())?;
-        let codec = *[Codec::Plain, Codec::Zstd].get(usize::from(fields.get_u8()))?;
+        let codec = *[Codec::Plain, Codec::Zstd, Codec::Dense].get(usize::from(fields.get_u8()))?;
         let vote_layout = VoteLayout { epoch, vote_slots: fields.get_u8() };
         lsn.0.checked_add(length.into())?;
         let frame =
@@ -119,26 +123,58 @@ impl Frame {
     }
 }
 
-pub(crate) struct Packer(zstd::bulk::Compressor<'static>);
+pub(crate) struct Packer {
+    zstd: zstd::bulk::Compressor<'static>,
+    /// The better in the last trial, and how many stretches it has packed since.
+    favourite: (Codec, u32),
+}
 
 impl Default for Packer {
     fn default() -> Self {
-        Self(zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("zstd knows that level"))
+        let zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("zstd knows that level");
+        Self { zstd, favourite: (Codec::Zstd, STRETCHES_PER_TRIAL) }
     }
 }
 
 impl Packer {
-    pub(crate) fn pack(&mut self, stretch: Stretch) -> Packed {
+    /// For the readers of a cluster at this `level`.
+    pub(crate) fn pack(&mut self, stretch: Stretch, level: Level) -> Packed {
         let plain_blocks = blocks_of(stretch.bytes.len());
-        let packed = (plain_blocks > 1).then(|| self.0.compress(&stretch.bytes).ok()).flatten();
-        Packed { packed: packed.filter(|it| blocks_of(it.len()) < plain_blocks), stretch }
+        let packed = match self.favourite {
+            _ if plain_blocks == 1 => None,
+            _ if level < Level::V0_6 => self.pack_by(Codec::Zstd, &stretch),
+            (codec, count @ ..STRETCHES_PER_TRIAL) => {
+                self.favourite.1 = count + 1;
+                self.pack_by(codec, &stretch)
+            }
+            _ => {
+                let both = [Codec::Dense, Codec::Zstd].map(|it| self.pack_by(it, &stretch));
+                let best = both.into_iter().flatten().min_by_key(|(_, payload)| payload.len());
+                self.favourite = (best.as_ref().map_or(Codec::Zstd, |it| it.0), 0);
+                best
+            }
+        };
+        Packed { packed: packed.filter(|it| blocks_of(it.1.len()) < plain_blocks), stretch }
+    }
+
+    fn pack_by(&mut self, codec: Codec, stretch: &Stretch) -> Option<(Codec, Vec<u8>)> {
+        let payload = match codec {
+            Codec::Dense => dense::pack(&stretch.bytes, stretch.first_record, &mut self.zstd)?,
+            _ => return Some((Codec::Zstd, self.zstd.compress(&stretch.bytes).ok()?)),
+        };
+        if cfg!(debug_assertions) {
+            let (mut zstd, mut again) = Default::default();
+            dense::unpack(&payload, stretch.bytes.len(), &mut zstd, &mut again);
+            assert!(again == stretch.bytes, "a dense frame does not give back its stretch");
+        }
+        Some((codec, payload))
     }
 }
 
 /// A stretch that lacks only its place in the ring. It takes no more blocks than it would unpacked.
 pub(crate) struct Packed {
     pub(crate) stretch: Stretch,
-    packed: Option<Vec<u8>>,
+    packed: Option<(Codec, Vec<u8>)>,
 }
 
 impl Packed {
@@ -152,7 +188,7 @@ impl Packed {
     ) -> (Frame, Bytes) {
         let (stretch, plain) = (&self.stretch, &self.stretch.bytes[..]);
         let (codec, payload) =
-            self.packed.as_deref().map_or((Codec::Plain, plain), |it| (Codec::Zstd, it));
+            self.packed.as_ref().map_or((Codec::Plain, plain), |(codec, it)| (*codec, it));
         let frame = Frame {
             start: Boundary { lsn: stretch.start, block: first },
             vote_layout,
@@ -206,6 +242,11 @@ impl Unpacker {
                 let zstd = self.zstd.get_or_insert_default();
                 zstd.decompress_to_buffer(packed, &mut log[start..]).ok()?
             }
+            Codec::Dense => {
+                let zstd = self.zstd.get_or_insert_default();
+                dense::unpack(packed, frame.length as usize, zstd, log)?;
+                log.len() - start
+            }
         };
         (length == frame.length as usize).then_some(())
     }
@@ -219,7 +260,7 @@ mod tests {
     fn pack(bytes: &[u8]) -> (Frame, Bytes) {
         let (bytes, first_record) = (Bytes::copy_from_slice(bytes), bytes.len().min(2));
         let stretch = Stretch { start: Lsn(0x1234), bytes, first_record, last_end: None };
-        Packer::default().pack(stretch).frame(
+        Packer::default().pack(stretch, Level::V0_5).frame(
             (FORMAT, MEMBER),
             50,
             VoteLayout { epoch: Epoch(7), vote_slots: 5 },
@@ -251,6 +292,28 @@ mod tests {
                 assert!(unpack(&blocks) == Some(bytes));
             }
         }
+    }
+
+    #[test]
+    fn rows_are_packed_densely_only_from_level_6_on_and_only_while_that_is_better() {
+        let (rows, text) = (Bytes::from(dense::tests::payments(200)), b"redo".repeat(9000).into());
+        let mut packer = Packer::default();
+        let mut codec_of = |bytes: &Bytes, level| {
+            let stretch =
+                Stretch { start: Lsn(0), bytes: bytes.clone(), first_record: 0, last_end: None };
+            let layout = VoteLayout { epoch: Epoch(7), vote_slots: 5 };
+            let (frame, blocks) =
+                packer.pack(stretch, level).frame((FORMAT, MEMBER), 50, layout, 45);
+            assert!(unpack(&blocks).unwrap() == *bytes);
+            frame.codec
+        };
+        assert_eq!(codec_of(&rows, Level::V0_5), Codec::Zstd);
+        for (bytes, better) in [(&rows, Codec::Dense), (&text, Codec::Zstd), (&rows, Codec::Dense)]
+        {
+            let codecs = (0..=STRETCHES_PER_TRIAL).map(|_| codec_of(bytes, Level::V0_6));
+            assert_eq!(Vec::from_iter(codecs).pop(), Some(better));
+        }
+        assert_eq!(codec_of(&rows, Level::V0_5), Codec::Zstd);
     }
 
     #[test]

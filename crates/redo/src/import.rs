@@ -91,7 +91,10 @@ impl RingImport {
         let mut writes = Vec::new();
         while self.intake.blocks() > blocks {
             let (stretch, first) = (self.tail.take(&self.intake, FRAME_BLOCKS_MAX), self.end.block);
-            let (packed, log) = (Packer::default().pack(stretch), (self.format, self.member(life)));
+            let (packed, log) = (
+                Packer::default().pack(stretch, conclave_types::Level::V0_5),
+                (self.format, self.member(life)),
+            );
             let (frame, bytes) = packed.frame(log, first, self.vote_layout, first);
             writes.push((LEADING_BLOCKS + first, bytes));
             self.end = frame.end();

@@ -11,6 +11,7 @@
 //! | `log`, `room`, `space`, `tail` | appending, and room in the ring |
 //! | `writer`, `pacing`, `packing`, `backlog`, `queue`, `ahead` | group commit, to each vote disk at its own pace |
 //! | `ring`, `block`, `frame`, `register`, `directory` | the file and its bytes |
+//! | `dense` | packing rows into fewer bytes than zstd does |
 //! | `registrar`, `seal`, `known_rings` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
 //! | `repair`, `check` | giving a vote disk what it lacks |
@@ -49,6 +50,7 @@ mod ahead;
 mod backlog;
 mod block;
 mod check;
+mod dense;
 mod directory;
 mod frame;
 mod import;

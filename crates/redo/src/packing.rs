@@ -1,12 +1,13 @@
 //! Packing the stretches that have left the tail, and handing them on in order.
 //!
-//! zstd takes about a microsecond for a payment, so one thread could not keep up with a million a second.
+//! Packing takes about a microsecond for a payment, so one thread could not keep up with a million a second.
 //! A long stretch is therefore packed by a task of its own, while the writer sees to the answers.
 
 use std::collections::VecDeque;
 use std::future::pending;
 
 use conclave_runtime::{Runtime, Task};
+use conclave_types::Level;
 
 use crate::Error;
 use crate::frame::{self, Packed, Packer, Stretch};
@@ -32,16 +33,16 @@ impl Packing {
         self.jobs.len()
     }
 
-    pub(crate) fn begin(&mut self, runtime: &Runtime, stretch: Stretch) {
+    pub(crate) fn begin(&mut self, runtime: &Runtime, stretch: Stretch, level: Level) {
         self.blocks += frame::blocks_of(stretch.bytes.len());
         let mut packer = self.idle.pop().unwrap_or_default();
         if stretch.bytes.len() >= TASK_BYTES_MIN || runtime.buggify("redo: pack in a task") {
             self.jobs.push_back(Job::Running(runtime.urgent().spawn_owned(async move {
-                let packed = packer.pack(stretch);
+                let packed = packer.pack(stretch, level);
                 (packer, packed)
             })));
         } else {
-            self.jobs.push_back(Job::Done(packer.pack(stretch)));
+            self.jobs.push_back(Job::Done(packer.pack(stretch, level)));
             self.idle.push(packer);
         }
     }

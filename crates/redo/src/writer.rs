@@ -48,6 +48,7 @@ pub(crate) fn run(
         busy: Vec::new(),
         vote_layout: opening.vote_layout,
         settled: opening.boundary.block,
+        membership: membership.clone(),
         log,
     };
     writer.make_queues();
@@ -64,6 +65,7 @@ pub(crate) fn run(
 
 struct Writer {
     log: Arc<Log>,
+    membership: Membership,
     pacer: Pacer,
     packing: Packing,
     backlog: Backlog,
@@ -172,7 +174,7 @@ impl Writer {
                 Next::Wait => return None,
             };
             self.pacer.begin(now, self.log.write_interval(), timer_fired && is_quiet);
-            self.packing.begin(&self.log.runtime, stretch);
+            self.packing.begin(&self.log.runtime, stretch, self.membership.view().level);
         }
     }
 
