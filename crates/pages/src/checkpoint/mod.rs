@@ -51,7 +51,7 @@ const STEPS: usize = 32;
 /// While a round is on time, it writes this many pages and then pauses.
 /// Each such write costs a mark on every vote disk and three flushes of each mirror, so it fills two of their batches.
 const TRICKLE_PAGES: usize = 2 * conclave_storage::WHOLE_BATCH_BLOCKS;
-const TRICKLE_PAUSE: Duration = Duration::from_micros(500);
+const TRICKLE_PAUSE_MIN: Duration = Duration::from_micros(500);
 /// A round that is late may have so many times the usual batches in flight. Neighbours share a pair of disks.
 const BREADTH: usize = 4;
 /// One that is so many steps behind holds new work back if it must. With half of the log in use, it also goes before merges.
@@ -59,6 +59,11 @@ const FAR_BEHIND_STEPS: f64 = 2.0;
 
 /// Beyond this part of what a log may use, no round waits for a disk that is far slower than its mirror.
 const NEARLY_FULL: f64 = 0.75;
+
+/// The pace comes once in each `tick`. What it has made due is spread over the next, or logs would queue behind a burst in each.
+fn trickle_pause(due_pages: usize, tick: Duration) -> Duration {
+    (tick / (due_pages / TRICKLE_PAGES + 2) as u32).max(TRICKLE_PAUSE_MIN)
+}
 
 /// A round that has begun here, and has not ended.
 struct OpenRound {
@@ -358,7 +363,10 @@ impl Checkpointer {
             let (batch, rest) = left.split_at(size.min(left.len()));
             self.writer.start_writes(batch, priority, batches).await;
             if !is_late {
-                self.context.runtime.sleep(TRICKLE_PAUSE).await;
+                let ahead = usize::from(pace.0.saturating_sub(due(done).0));
+                let due_pages = ahead * STEPS * pages.len() / usize::from(Progress::ALL.0);
+                let pause = trickle_pause(due_pages, self.context.settings.checkpoint_tick);
+                self.context.runtime.sleep(pause).await;
             }
             left = rest;
         }
