@@ -190,6 +190,7 @@ impl Controller {
             merges: merges.filter(|it| trees.contains_key(&it.tree)).collect(),
             trees,
             merging_members: self.compactor.merging_members().len().max(1),
+            write_time: database.runs().take_write_time(),
             cache: CacheLoad {
                 capacity_pages: statistics.cache_capacity,
                 used_pages: statistics.cached_pages,
@@ -243,6 +244,11 @@ impl Controller {
 
     fn set_rates(&self, plan: &Plan, load: &Load) {
         self.flushes.values().for_each(|(cause, pace)| pace.set(plan.flush_rate(*cause)));
+        let is_forced = self.compactor.runtime().buggify("compaction: thrift");
+        self.compactor
+            .database()
+            .runs()
+            .set_thrift(plan.is_thrifty || is_forced && !load.space.is_tight);
         let merges = self.merges.iter().filter(|job| load.has_runs(job.load.tree));
         merges.zip(&plan.merge_rates).for_each(|(job, &rate)| job.pace.set(rate));
     }

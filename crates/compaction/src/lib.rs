@@ -95,6 +95,9 @@ pub struct Settings {
     pub compactions_max: usize,
     /// Growth is averaged over this long, and expired rows are to be dropped within it.
     pub debt_horizon: Duration,
+    /// Once all runs together grow by so many bytes a second, and until that has halved, the disks are dearer than layers.
+    /// Merges are then rarer, and give way while writes are slow.
+    pub thrifty_growth: u64,
     /// A compaction writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
     /// So many commits a second are let in, however far background work is behind.
@@ -123,6 +126,7 @@ impl Default for Settings {
             depth_max: 24,
             compactions_max: 2,
             debt_horizon: Duration::from_secs(20),
+            thrifty_growth: 8 << 20,
             least_pace: 12 << 20,
             least_admitted: 2000.0,
             delete_delay: Duration::from_secs(1),

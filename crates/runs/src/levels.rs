@@ -61,8 +61,8 @@ pub struct Levels {
     lows: Vec<Heads>,
     bytes: u64,
     pub(crate) demand: Arc<Demand>,
-    /// The merges that are due, once somebody has asked.
-    pub(crate) plan: OnceLock<Vec<Merge>>,
+    /// The merges that are due, once somebody has asked: without thrift, and with it.
+    pub(crate) plan: [OnceLock<Vec<Merge>>; 2],
     /// See [`Levels::sparing`].
     pub(crate) spared: BTreeSet<RunId>,
 }
@@ -114,7 +114,7 @@ impl Levels {
         let (store, demand) = (self.store.clone(), self.demand.clone());
         let layers = into_layers(&runs);
         let lows = |layer: &Layer| Heads::of(layer.iter().map(|run| &run.meta().keys.low[..]));
-        let (lows, plan) = (layers.iter().map(lows).collect(), OnceLock::new());
+        let (lows, plan) = (layers.iter().map(lows).collect(), Default::default());
         let bytes = runs.iter().map(|(_, run)| run.meta().bytes()).sum();
         Arc::new(Self { store, runs, layers, lows, bytes, demand, plan, spared: BTreeSet::new() })
     }

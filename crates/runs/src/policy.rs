@@ -45,6 +45,10 @@ pub struct Compaction {
 }
 
 impl Settings {
+    pub(crate) fn due_flushed_depth(&self, is_thrifty: bool) -> usize {
+        self.flushed_depth * if is_thrifty { 2 } else { 1 }
+    }
+
     pub(crate) fn limits(&self, tree_bytes: u64) -> Limits {
         let run_bytes = self.run_bytes.max(RUN_BYTES_MAX.min(tree_bytes / RUNS_PER_TREE));
         Limits {
@@ -52,6 +56,7 @@ impl Settings {
             merge_bytes: MERGE_BYTES_MAX.min(run_bytes * RUNS_PER_MERGE),
             flush_merge_bytes: self.run_bytes * RUNS_PER_FLUSH_MERGE,
             ratio: self.level_ratio,
+            is_thrifty: false,
         }
     }
 }
@@ -126,11 +131,13 @@ impl Levels {
     }
 
     fn plan(&self) -> &[Merge] {
-        self.plan.get_or_init(|| {
-            let (stack, layers) = (self.stack(), into_layers(self.flushed()));
+        let is_thrifty = self.store.is_thrifty();
+        self.plan[usize::from(is_thrifty)].get_or_init(|| {
+            let (stack, layers) =
+                (self.stack().with_thrift(is_thrifty), into_layers(self.flushed()));
             match self.move_of_oldest_layer(&stack, &layers) {
                 Some(merge) => [stack.plan(&[]), vec![merge]].concat(),
-                None if self.are_due(&layers) => stack.plan(&self.oldest_flushed()),
+                None if self.are_due(&layers, is_thrifty) => stack.plan(&self.oldest_flushed()),
                 None => stack.plan(&[]),
             }
         })
@@ -141,8 +148,8 @@ impl Levels {
     }
 
     /// Whether the flushed runs, which make these layers, are to be merged.
-    fn are_due(&self, layers: &[Layer]) -> bool {
-        let enough = self.store.settings().flushed_depth;
+    fn are_due(&self, layers: &[Layer], is_thrifty: bool) -> bool {
+        let enough = self.store.settings().due_flushed_depth(is_thrifty);
         // A flush comes a slice at a time, and its first few are not worth a merge.
         let is_covered = |run: &Arc<Run>| {
             let keys = &run.meta().keys;

@@ -22,6 +22,10 @@ const RUNS_OF_A_HUGE_TREE: u64 = 512;
 /// A run may have so many ranks just beneath it that hold nothing among its keys.
 const EMPTY_RANKS_MAX: u64 = 4;
 
+/// Under thrift, bases below the first of these ranks gather two of their like, and those below the second one.
+const TIERED_RANKS: u64 = 6;
+const THRIFTY_RANKS: u64 = 9;
+
 pub(crate) struct Span<'a> {
     pub rank: Rank,
     pub keys: &'a KeyRange,
@@ -40,6 +44,23 @@ pub(crate) struct Limits {
     pub flush_merge_bytes: u64,
     /// A base may be so many times as large as what is merged into it.
     pub ratio: u64,
+    /// Whether writes are dearer than layers just now. See [`Limits::is_worth_merging`].
+    pub is_thrifty: bool,
+}
+
+impl Limits {
+    /// Whether so many bytes `above` are worth writing anew a `base` of this `rank`, which is about how many layers lie beneath it.
+    ///
+    /// Thrift lets a base gather more, but less so the deeper the tree is, so the depth limits itself. The bottom takes in what
+    /// is as large as itself, which bounds the space of overwritten rows.
+    fn is_worth_merging(&self, above: u64, base: u64, rank: Rank) -> bool {
+        match rank.0 {
+            _ if !self.is_thrifty || rank.0 >= THRIFTY_RANKS => above * self.ratio >= base,
+            0 => above >= base,
+            1..TIERED_RANKS => above * 2 >= base * 3,
+            _ => above * 5 >= base * 4,
+        }
+    }
 }
 
 /// The places of its inputs among the runs, in order.
@@ -75,6 +96,11 @@ impl<'a> Stack<'a> {
         let bytes: u64 = runs.iter().map(|run| run.bytes).sum();
         limits.ratio += u64::from(bytes / RUNS_OF_A_HUGE_TREE > limits.run_bytes);
         Self { runs, levels, limits }
+    }
+
+    pub fn with_thrift(mut self, is_thrifty: bool) -> Self {
+        self.limits.is_thrifty = is_thrifty;
+        self
     }
 
     /// All the merges that are due and share no run, the deepest first. The last is that of the `flushed` runs,
@@ -168,8 +194,8 @@ impl<'a> Stack<'a> {
                 let levels = &self.levels[lower..self.levels_from(floor).max(lower)];
                 let rest = Vec::from_iter(levels.iter().flat_map(|it| self.overlapping(it, &span)));
                 let base = self.bytes(&claimed) + self.bytes(&rest);
-                return deepest
-                    .or((self.bytes(&free) * self.limits.ratio >= base).then_some(merge));
+                let is_due = self.limits.is_worth_merging(self.bytes(&free), base, floor);
+                return deepest.or(is_due.then_some(merge));
             }
             if self.is_due(&merge) {
                 deepest = Some(merge);
@@ -193,7 +219,8 @@ impl<'a> Stack<'a> {
         let newer = merge.inputs.partition_point(|&at| self.runs[at].rank > merge.target);
         let [above, base] =
             [&merge.inputs[..newer], &merge.inputs[newer..]].map(|it| self.bytes(it));
-        above * self.limits.ratio >= base || base < self.limits.run_bytes / TINY_PARTS
+        self.limits.is_worth_merging(above, base, merge.target)
+            || base < self.limits.run_bytes / TINY_PARTS
     }
 
     /// The merges that take `top` ever further down. Up to `limit`, each has all else that lies on its base too.

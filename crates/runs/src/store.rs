@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::Membership;
@@ -55,6 +56,7 @@ struct Shared {
     unlisted: Mutex<BTreeMap<RunId, Weak<Unlisted>>>,
     pins: Pins,
     counters: Counters,
+    is_thrifty: AtomicBool,
 }
 
 /// While this lives, the run may yet be listed.
@@ -69,12 +71,19 @@ pub(crate) struct Counters {
     writes: AtomicU64,
     written_bytes: AtomicU64,
     pub false_positives: AtomicU64,
+    /// How many writes have ended since somebody last asked, and what they took together.
+    write_times: Mutex<(u32, Duration)>,
 }
 
 impl Counters {
     pub fn count_read(&self, bytes: usize) {
         self.reads.fetch_add(1, Relaxed);
         self.read_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn count_write_time(&self, time: Duration) {
+        let (count, sum) = &mut *self.write_times.lock();
+        (*count, *sum) = (count.saturating_add(1), *sum + time);
     }
 
     pub fn count_write(&self, bytes: usize) {
@@ -122,10 +131,26 @@ impl Store {
             unlisted: Mutex::default(),
             pins: Pins::default(),
             counters: Counters::default(),
+            is_thrifty: false.into(),
             settings,
         }));
         runtime.spawn(store.clone().keep_filters_resident());
         store
+    }
+
+    /// Has merges fall due about half as often, for about two more layers. Members that differ in this waste some work.
+    pub fn set_thrift(&self, is_thrifty: bool) {
+        self.0.is_thrifty.store(is_thrifty, Relaxed);
+    }
+
+    pub(crate) fn is_thrifty(&self) -> bool {
+        self.0.is_thrifty.load(Relaxed)
+    }
+
+    /// The mean of the writes that have ended since the last call, if any has.
+    pub fn take_write_time(&self) -> Option<Duration> {
+        let (count, sum) = std::mem::take(&mut *self.0.counters.write_times.lock());
+        sum.checked_div(count)
     }
 
     /// Members of the release before could not read a run with more than their own have.

@@ -363,7 +363,12 @@ async fn write_in_pieces(
         let piece = bytes.split_to(bytes.len().min(store.settings().write_blocks * BLOCK_SIZE));
         let (file, length) = (file.clone(), piece.len());
         store.counters().count_write(length);
-        let write = async move { file.write(offset, piece, Priority::Background).await };
+        let (own_store, began) = (store.clone(), store.runtime().now());
+        let write = async move {
+            file.write(offset, piece, Priority::Background).await?;
+            own_store.counters().count_write_time(own_store.runtime().now() - began);
+            Ok(())
+        };
         in_flight.push_back(store.runtime().spawn_owned(write));
         offset += length as u64;
         pace.spend(store.runtime(), length).await;

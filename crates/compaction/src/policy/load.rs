@@ -1,6 +1,7 @@
 //! What the policy is told.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use conclave_runtime::Instant;
 use conclave_transaction::{Clutter, Dirt, Growth, Lookups, TreeId};
@@ -22,6 +23,8 @@ pub(crate) struct Load<'a> {
     pub merges: Vec<MergeLoad>,
     /// Among how many members the merges are dealt out. At least one.
     pub merging_members: usize,
+    /// What this member's writes of runs have taken since the last tick, in the mean, if any has ended.
+    pub write_time: Option<Duration>,
     pub cache: CacheLoad,
     pub log: LogLoad,
     pub space: FreeSpace,
@@ -196,6 +199,7 @@ impl Load<'static> {
             trees: BTreeMap::new(),
             merges: Vec::new(),
             merging_members: 1,
+            write_time: None,
             cache: CacheLoad { capacity_pages: 1, used_pages: 0, lookup_sampling: 1 },
             log: LogLoad::default(),
             space: FreeSpace::default(),

@@ -12,11 +12,13 @@
 //! | `scatter` | which trees cost checkpoints a leaf for every few writes |
 //! | `expired` | which trees have expired rows in leaves that no ordinary flush comes to |
 //! | `retrievals` | which rows to take back from the runs, where scans keep passing tombstones |
-//! | `pacing` | how fast merges go: each tree has one budget, which follows its growth and rises with its debt |
+//! | `pacing` | how often merges fall due, and how fast they go: each tree has one budget, which follows its growth and rises with its debt |
+//! | `congestion` | how far merges give way while the disks are slower than usual |
 //! | `throttle` | how much new work to let in, so that checkpoints, flushes and merges keep up |
 
 mod average;
 mod budget;
+mod congestion;
 mod crowding;
 mod expired;
 mod load;
@@ -155,6 +157,7 @@ impl Policy {
         }
         plan.flush_rate = self.flush_rate;
         plan.merge_rates = self.arrivals.merge_rates(load, &self.settings);
+        plan.is_thrifty = self.arrivals.is_thrifty;
         plan.samples = self.samples_due(load);
         plan
     }

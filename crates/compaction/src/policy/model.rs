@@ -2,7 +2,7 @@
 //!
 //! Payments add rows to two tables and look into a third, which only takes its part of the cache. The log, each flush and
 //! each merge share the disks' bandwidth equally, unless they ask for less. A tree is a stack of layers, and one is
-//! merged into the next when it is half as large. A checkpoint writes a fixed number of pages, paced as the real ones are. The model has no faults and no full disks, and nothing gets slower when the
+//! merged into the next when it is half as large, or several are as under thrift. A checkpoint writes a fixed number of pages, paced as the real ones are. The model has no faults and no full disks, and nothing gets slower when the
 //! cache overflows: its numbers are the best case. Sizes are those of the benchmark's ledger.
 
 use conclave_transaction::Lookups;
@@ -137,21 +137,29 @@ impl Tree {
         self.layers.iter().filter(|it| it.depth > 1)
     }
 
-    fn start_merges(&mut self) {
+    fn start_merges(&mut self, is_thrifty: bool) {
         let flushed = self.layers.iter().rev().take_while(|it| it.is_flushed).count();
         let first = self.layers.len() - flushed;
-        if flushed >= 2 && self.layers[first].depth == 1 {
+        if flushed >= if is_thrifty { 4 } else { 2 } && self.layers[first].depth == 1 {
             self.merge(first..self.layers.len());
         }
-        let is_due = |pair: &[Layer]| {
-            pair.iter().all(|it| it.depth == 1 && !it.is_flushed)
-                && pair[1].bytes * 2.0 >= pair[0].bytes
+        let due_on = |base: usize| {
+            let (part, most) = match base {
+                0 if is_thrifty => (1.0, 4),
+                1..6 if is_thrifty => (1.5, 4),
+                6..9 if is_thrifty => (0.8, 4),
+                _ => (0.5, 2),
+            };
+            let idle = self.layers[base..].iter().take_while(|it| it.depth == 1 && !it.is_flushed);
+            let sizes = Vec::from_iter(idle.take(most).map(|it| it.bytes));
+            let (bytes, above) = sizes.split_first()?;
+            (above.iter().sum::<f64>() >= part * bytes).then_some(base..base + sizes.len())
         };
         let running: usize = self.merges().filter(|it| !it.is_flushed).map(Layer::columns).sum();
-        if let Some(at) = self.layers.windows(2).rposition(is_due)
+        if let Some(layers) = (0..self.layers.len()).rev().find_map(due_on)
             && running < MERGING_MEMBERS * Settings::default().compactions_max
         {
-            self.merge(at..at + 2);
+            self.merge(layers);
         }
     }
 
@@ -345,7 +353,8 @@ fn run_for_an_hour(machine: Machine, offered: f64, history_bytes: f64) -> Record
     let (mut record, ticks) = (Record::default(), HOUR.div_duration_f64(tick));
     record.least_payments_per_second = offered;
     for now in (1..=ticks as u32).map(|it| Instant::default() + tick * it) {
-        model.trees.iter_mut().for_each(Tree::start_merges);
+        let is_thrifty = model.policy.arrivals.is_thrifty;
+        model.trees.iter_mut().for_each(|tree| tree.start_merges(is_thrifty));
         let load = model.load(now);
         let plan = model.policy.plan(&load);
         model.start(&plan);

@@ -1,12 +1,16 @@
 //! How fast merges go: fast enough to keep up with what arrives, and no faster, as payments share the disks.
 //!
 //! A tree's columns fall due together. So its merges share one budget, which does not depend on how many they are.
+//!
+//! While runs grow fast, the disks' bandwidth is what limits payments, and merges are *thrifty*: they fall due about half as
+//! often, and give way to congestion. Every member sees the same growth, so all change over at about the same time.
 
 use std::collections::BTreeMap;
 
 use conclave_transaction::TreeId;
 
 use super::average::Average;
+use super::congestion::Congestion;
 use super::{Load, MergeLoad};
 use crate::Settings;
 
@@ -22,12 +26,19 @@ const BUSY_GROWTH: f64 = 0.25;
 /// A tree needs so many layers for its flushes, and one more each time that it is larger by this factor.
 const LEAST_DEPTH: f64 = 4.0;
 const SIZE_PER_LAYER: f64 = 4.0;
+/// Under thrift, merges go at this part of their pace, and a tree needs so many layers more.
+const THRIFTY_SHARE: f64 = 0.75;
+const THRIFTY_DEPTH: f64 = 1.0;
 /// Each layer beyond those raises the pace by this factor.
 const HASTE_PER_LAYER: f64 = 1.2;
 
-/// The size of each tree's runs, and how fast they have grown within about `Settings::debt_horizon`.
 #[derive(Default)]
-pub(super) struct Arrivals(BTreeMap<TreeId, (u64, Average)>);
+pub(super) struct Arrivals {
+    /// The size of each tree's runs, and how fast they have grown within about `Settings::debt_horizon`.
+    trees: BTreeMap<TreeId, (u64, Average)>,
+    pub is_thrifty: bool,
+    congestion: Congestion,
+}
 
 /// What one tree asks of its merges.
 #[derive(Clone, Copy)]
@@ -43,13 +54,19 @@ struct Pressure {
     owed_bytes: u64,
     /// And the disks have room. What is owed can be most of a ledger, and is then paid off slowly.
     are_clients_waiting: bool,
+    is_thrifty: bool,
 }
 
 impl Arrivals {
     /// Bytes a second for each of the merges. To be called once for each tick.
     pub fn merge_rates(&mut self, load: &Load, settings: &Settings) -> Vec<u64> {
         self.note(load.trees.iter().map(|(&tree, it)| (tree, it.run_bytes)), settings);
-        let all_growth = self.0.values().map(|(_, growth)| growth.per_second).sum();
+        let all_growth = self.trees.values().map(|(_, growth)| growth.per_second).sum();
+        let thrifty_growth = settings.thrifty_growth >> u8::from(self.is_thrifty);
+        // On tight disks, space is dearer than either.
+        self.is_thrifty = all_growth >= thrifty_growth as f64 && !load.space.is_tight;
+        let share = self.congestion.share(load.write_time, settings.tick);
+        let share = if self.is_thrifty { share } else { 1.0 };
         let rate = |merge: &MergeLoad| {
             let tree = load.trees[&merge.tree];
             // What must be merged for the sake of space.
@@ -59,7 +76,7 @@ impl Arrivals {
                 false => merge.expiry_debt_bytes,
             };
             let pressure = Pressure {
-                growth: self.0[&merge.tree].1.per_second,
+                growth: self.trees[&merge.tree].1.per_second,
                 all_growth,
                 run_bytes: tree.run_bytes,
                 depth: tree.depth.saturating_sub(tree.spared_depth.unwrap_or(0)),
@@ -68,8 +85,9 @@ impl Arrivals {
                     .clamp(1, load.merging_members * settings.compactions_max.max(1)),
                 owed_bytes: owed_bytes / load.merging_members as u64,
                 are_clients_waiting: load.are_clients_waiting && !load.space.is_tight,
+                is_thrifty: self.is_thrifty,
             };
-            pressure.pace((merge.bytes, merge.takes_flushed_runs), settings)
+            (pressure.pace((merge.bytes, merge.takes_flushed_runs), settings) as f64 * share) as u64
         };
         load.merges.iter().map(rate).collect()
     }
@@ -77,11 +95,11 @@ impl Arrivals {
     fn note(&mut self, sizes: impl Iterator<Item = (TreeId, u64)>, settings: &Settings) {
         let update = |(tree, size): (TreeId, u64)| {
             let (before, mut growth) =
-                self.0.get(&tree).copied().unwrap_or((size, Average::default()));
+                self.trees.get(&tree).copied().unwrap_or((size, Average::default()));
             growth.follow(size.saturating_sub(before) as f64, settings.tick, settings.debt_horizon);
             (tree, (size, growth))
         };
-        self.0 = sizes.map(update).collect();
+        self.trees = sizes.map(update).collect();
     }
 }
 
@@ -94,6 +112,10 @@ impl Pressure {
         let (per_growth, merges) = match takes_flushed_runs {
             true => (FLUSH_PACE_PER_GROWTH, 1.0),
             false => (PACE_PER_GROWTH_AND_LAYER * needed_depth, self.merges as f64),
+        };
+        let (per_growth, needed_depth) = match self.is_thrifty {
+            true => (per_growth * THRIFTY_SHARE, needed_depth + THRIFTY_DEPTH),
+            false => (per_growth, needed_depth),
         };
         let least_pace = settings.least_pace as f64;
         let business = (self.all_growth / (least_pace * BUSY_GROWTH)).min(1.0);
@@ -111,6 +133,7 @@ impl Pressure {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::policy::TreeLoad;
 
     const BUSY: Pressure = Pressure {
         growth: 10e6,
@@ -120,6 +143,7 @@ mod tests {
         merges: 1,
         owed_bytes: 0,
         are_clients_waiting: false,
+        is_thrifty: false,
     };
 
     /// Of all the tree's merges together, in MB/s.
@@ -161,6 +185,32 @@ mod tests {
     }
 
     #[test]
+    fn thrifty_merges_go_slower_and_are_hurried_a_layer_later() {
+        let of = |depth| budget(Pressure { depth, is_thrifty: true, ..BUSY });
+        assert_eq!([7, 8, 9, 12].map(of), [65, 65, 78, 136]);
+    }
+
+    #[test]
+    fn thrift_begins_with_fast_growth_and_ends_with_half_of_that_or_with_tight_disks() {
+        let (settings, mut arrivals) = (Settings::default(), Arrivals::default());
+        let mut load = Load::idle(Default::default());
+        let tree = TreeLoad { run_bytes: 0, depth: 5, spared_depth: None, debt_bytes: 0 };
+        load.trees.insert(TreeId::ROOT, tree);
+        let is_thrifty_after = |(megabytes_per_second, is_tight): (u64, bool)| {
+            load.space.is_tight = is_tight;
+            for _ in 0..2000 {
+                load.trees
+                    .values_mut()
+                    .for_each(|it| it.run_bytes += megabytes_per_second * 100_000);
+                arrivals.merge_rates(&load, &settings);
+            }
+            arrivals.is_thrifty
+        };
+        let spells = [(6, false), (9, false), (6, false), (3, false), (17, true), (17, false)];
+        assert_eq!(spells.map(is_thrifty_after), [false, true, true, false, false, true]);
+    }
+
+    #[test]
     fn growth_is_averaged_and_owes_nothing_to_the_size() {
         let (settings, mut arrivals, mut size) =
             (Settings::default(), Arrivals::default(), 1 << 40);
@@ -169,7 +219,7 @@ mod tests {
                 size += bytes_per_tick;
                 arrivals.note([(TreeId::ROOT, size)].into_iter(), &settings);
             }
-            (arrivals.0[&TreeId::ROOT].1.per_second / 1e6).round()
+            (arrivals.trees[&TreeId::ROOT].1.per_second / 1e6).round()
         };
         assert_eq!([0, 1_000_000, 0].map(growth_after), [0.0, 10.0, 0.0]);
     }

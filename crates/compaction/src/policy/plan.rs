@@ -18,6 +18,8 @@ pub(crate) struct Plan {
     pub(super) flush_rate: u64,
     /// Bytes a second for each of `Load::merges`.
     pub merge_rates: Vec<u64>,
+    /// Whether merges are to fall due less often.
+    pub is_thrifty: bool,
     pub throttle: Option<Throttle>,
     /// Each must be answered once, in a later `Load::samples`.
     pub samples: Vec<SampleRequest>,

@@ -83,7 +83,7 @@ fn outputs(inputs: &[Run], target: Rank, others: &Stack) -> Vec<Run> {
 }
 
 /// It begins with levels of these sizes, oldest first, whose runs end just anywhere.
-fn grow(levels: &[u64], flushes: u64) -> Outcome {
+fn grow(levels: &[u64], flushes: u64, is_thrifty: bool) -> Outcome {
     let size = Settings::default().limits(levels.iter().sum()).run_bytes;
     let (mut runs, mut outcome, mut now, mut flush) = (Vec::new(), Outcome::default(), 0.0, 0);
     for (rank, bytes) in (0..).map(Rank).zip(levels) {
@@ -94,8 +94,9 @@ fn grow(levels: &[u64], flushes: u64) -> Outcome {
     while flush < flushes {
         runs.sort_by(|a, b| (Reverse(a.rank), &a.keys.low).cmp(&(Reverse(b.rank), &b.keys.low)));
         let flushed = runs.partition_point(|it| it.rank.is_flushed());
-        let due = if flushed >= Settings::default().flushed_depth { flushed } else { 0 };
-        for merge in stack(&runs).plan(&Vec::from_iter(0..due)).into_iter().rev() {
+        let is_due = flushed >= Settings::default().due_flushed_depth(is_thrifty);
+        let due = Vec::from_iter((0..flushed).filter(|_| is_due));
+        for merge in stack(&runs).with_thrift(is_thrifty).plan(&due).into_iter().rev() {
             let has_place = merges.len() < WORKERS || merge.inputs[0] < flushed;
             if has_place && merge.inputs.iter().all(|&at| runs[at].merge.is_none()) {
                 let bytes: u64 = merge.inputs.iter().map(|&at| runs[at].bytes).sum();
@@ -126,15 +127,29 @@ fn grow(levels: &[u64], flushes: u64) -> Outcome {
 
 #[test]
 fn a_tree_of_gigabytes_has_few_layers_and_is_seldom_written() {
-    let outcome = grow(&[4700 * MB, 600 * MB, 70 * MB], 120);
+    let outcome = grow(&[4700 * MB, 600 * MB, 70 * MB], 120, false);
     assert!(outcome.mean_depth < 6.0 && outcome.writes_of_a_byte < 8.0, "{outcome:?}");
 }
 
 #[test]
 fn a_tree_of_terabytes_has_twelve_layers_and_merges_ten_gigabytes_at_most() {
-    let outcome = grow(&[5_000_000, 2_450_000, 60_000, 7_000, 900].map(|it| it * MB), 500);
+    let outcome = grow(&[5_000_000, 2_450_000, 60_000, 7_000, 900].map(|it| it * MB), 500, false);
     assert!(outcome.greatest_depth <= 12 && outcome.largest_merge < 10_000 * MB, "{outcome:?}");
     assert!(outcome.runs < 10_000, "{outcome:?}");
+}
+
+#[test]
+fn thrift_saves_two_fifths_of_the_writes_for_two_layers() {
+    let [usual, thrifty] = [false, true].map(|it| grow(&[4700 * MB, 600 * MB, 70 * MB], 120, it));
+    assert!(thrifty.writes_of_a_byte < 0.6 * usual.writes_of_a_byte, "{thrifty:?}, {usual:?}");
+    assert!(thrifty.mean_depth < usual.mean_depth + 2.0, "{thrifty:?}, {usual:?}");
+}
+
+/// New work is held back from eighteen on.
+#[test]
+fn thrift_keeps_a_tree_of_terabytes_within_fifteen_layers() {
+    let outcome = grow(&[5_000_000, 2_450_000, 60_000, 7_000, 900].map(|it| it * MB), 500, true);
+    assert!(outcome.greatest_depth <= 15 && outcome.largest_merge < 10_000 * MB, "{outcome:?}");
 }
 
 /// Rising keys leave this if their long values rise too, in a range of their own that each flush reaches across.
