@@ -1052,6 +1052,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1141. The outcome of a transaction whose client was shown its identifier](decisions/1141-the-outcome-of-a-shown-transaction.md)
 - [973. Moving in while the source runs](decisions/973-moving-in-while-it-runs.md)
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
+- [1020. Packing the rows of a log by column](decisions/1020-packing-rows-by-column.md)
+- [1021. Thrifty merges](decisions/1021-thrifty-merges.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
 - [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
