@@ -1029,6 +1029,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [910. Lending a session to the hub](decisions/910-lending-a-session.md)
 - [911. What else leaves the fast path](decisions/911-what-leaves-the-fast-path.md)
 - [912. The hub was not made cheaper](decisions/912-the-hub-was-not-made-cheaper.md)
+- [1000. Calls on a hot row read each other's writes](decisions/1000-speculative-reads.md)
 - [913. A crowd must dissolve by itself](decisions/913-a-crowd-must-dissolve.md)
 - [950. Spills of before-images are merged in tiers](decisions/950-spills-are-merged-in-tiers.md)
 - [951. The disks of a lost host are repaired at once](decisions/951-a-lost-host-is-repaired-at-once.md)

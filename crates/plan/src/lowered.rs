@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use conclave_transaction::{Direction, Intent, LockMode};
+use conclave_transaction::{Columns, Direction, Intent, LockMode};
 use conclave_value::{Collation, Result, Text, Type, Value};
 
 use crate::catalog::{
@@ -207,6 +207,8 @@ pub struct Lookup {
     pub key: Box<[Register]>,
     pub row: Register,
     pub wanted: Vec<bool>,
+    /// The same among the stored values.
+    pub columns: Columns,
     pub intent: Intent,
     pub as_of: Option<Point>,
 }

@@ -22,6 +22,7 @@ use crate::memory::{Budget, Share};
 use crate::priorities::Priorities;
 use crate::proxy::Proxies;
 use crate::snapshot::Snapshots;
+use crate::speculation::Speculations;
 use crate::{Error, Hooks, KeyBuffer, LockCheck, Result, Settings, Transaction};
 
 const CONGESTION_WAIT: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub memory: Budget,
     pub priorities: Priorities,
+    pub speculations: Speculations,
     pub snapshots: Snapshots,
     pub lock_check: OnceLock<Box<dyn LockCheck>>,
     pub committing: Committing,
@@ -99,6 +101,8 @@ pub struct Counts {
     pub checks: u64,
     /// Runs that were thrown away.
     pub conflicts: u64,
+    /// As many could have been made while speculating attempts waited for each other.
+    pub waited_runs: u64,
 }
 
 impl Database {
@@ -119,6 +123,7 @@ impl Database {
             memory: Budget::new(settings.transaction_memory_bytes),
             priorities: Priorities::new(runtime.clone()),
             snapshots: Snapshots::start(runtime, membership, pages, &settings),
+            speculations: Speculations::default(),
             committing: Committing::default(),
             lock_check: OnceLock::new(),
             hooks: OnceLock::new(),
@@ -273,6 +278,7 @@ impl Database {
             client_commits: client_commits.get(),
             checks: checks.get(),
             conflicts: conflicts.get(),
+            waited_runs: self.0.speculations.waited_runs(),
         }
     }
 

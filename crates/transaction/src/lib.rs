@@ -19,6 +19,7 @@
 //! | `bulk_transaction`, `ingested_run` | a bulk transaction, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
 //! | `clutter`, `lookups`, `dirt` | noticing which rows had better be in leaves, and which in runs |
+//! | `speculation` | attempts on a hot row read each other's writes, and commit in that order |
 //! | `priorities` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
@@ -34,8 +35,8 @@
 //! 1. **A transaction takes effect at one instant**: when it holds the latches, and so the global locks,
 //!    of all its leaves, and finds its reads unchanged. That instant lies between its start and its
 //!    answer, which makes the history strictly serializable. Reads are compared by value, so a
-//!    change to a neighbouring row, or a split, is no conflict. Nor is a change of its [`Premise`] that the layer
-//!    above finds harmless. (`commit`, `reads`)
+//!    change to a neighbouring row, or a split, is no conflict. Nor is a change of [`Columns`] that it has not used, or
+//!    one of its [`Premise`] that the layer above finds harmless. (`commit`, `reads`)
 //! 2. **No answer leaves early.** `commit` and `confirm` return once everything seen is durable,
 //!    and this instance has been a member at some time after the call: its own redo write proves
 //!    that, and a reader asks the vote disks. No proof is kept for a later answer. That of an open
@@ -59,7 +60,7 @@
 //! 8. **A row below its tree's horizon is absent,** whether or not it is still stored. A horizon only rises, and
 //!    merges apply it only once nobody can confirm a read that went by a lower one. (`retention`)
 //!
-//! Access sets, hooks and priorities make things quick or fair. No invariant rests on them.
+//! Access sets, hooks, priorities and speculative reads make things quick or fair. No invariant rests on them.
 
 mod access_set;
 mod batch;
@@ -96,6 +97,7 @@ mod scan;
 mod scratch;
 mod settings;
 mod snapshot;
+mod speculation;
 mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -137,6 +139,7 @@ pub use sample::Sample;
 pub use scratch::{Scratch, ScratchWriter};
 pub use settings::Settings;
 pub use snapshot::{Cut, Departure, ExportedSnapshot, Handover, StoredCut, era_of};
+pub use speculation::{Admission, Columns, CompareRows};
 pub use stream::{Attachment, LoggedCommit, commits_of};
 pub use transaction::{Aside, KeptSnapshot, Premise, Transaction};
 pub use writes::Savepoint;

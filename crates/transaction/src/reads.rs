@@ -10,7 +10,8 @@ use conclave_types::{Direction, KeyBuffer, KeyRange, compare_keys};
 use crate::batch::{Assumption, Fact};
 use crate::cold::{Beneath, Cold, Entry, Portion, unless_tombstone};
 use crate::commit::LastWrites;
-use crate::{Database, Error, Result, Rows};
+use crate::overflow::Header;
+use crate::{Columns, CompareRows, Database, Error, Result, Rows};
 
 /// More lookups than an ordinary transaction makes, and than a table has indexes.
 const RUN_POINTS: usize = 16;
@@ -23,6 +24,12 @@ pub(crate) struct Spot {
 }
 
 impl Spot {
+    /// No leaf is in that state, so a commit compares what was read, and searches for what is written.
+    #[inline]
+    pub fn unseen(page: PageId) -> Self {
+        Self { source: Source::unseen(page), slot: Slot::UNSEEN }
+    }
+
     #[inline]
     pub fn of(leaf: &Leaf, key: &[u8]) -> Self {
         Self { source: Source::of(leaf), slot: leaf.slot_of(key) }
@@ -35,12 +42,21 @@ struct Point {
     present: bool,
     /// Only that the row exists was read.
     is_any_value: bool,
+    /// Only these were used, if they were named. Its row is then not an overflow value.
+    columns: Option<Columns>,
     /// It need not agree with the anchor.
     is_exempt: bool,
     /// A generation whose runs are known to give this value, if it is not `NONE`.
     agrees_with: Generation,
     source: Source,
     slot: Slot,
+}
+
+impl Point {
+    /// Whether the row is just what was read, if the reads stand.
+    fn is_exact(&self) -> bool {
+        !self.is_any_value && self.columns.is_none_or(|it| it == Columns::ALL)
+    }
 }
 
 /// A range of keys within one leaf, and all the rows that it held, in ascending order.
@@ -73,6 +89,8 @@ pub(crate) struct ReadSet {
     cuts: usize,
     /// So many points and segments need no more comparing with the anchor.
     compared: (usize, usize),
+    /// For the points that have columns.
+    compare_rows: Option<CompareRows>,
 }
 
 /// Finds what was read of a key. The reads are sorted only if it is asked, and they are many.
@@ -95,7 +113,8 @@ pub struct ReadMark {
 impl ReadSet {
     /// Forgets all, and keeps its buffers.
     pub fn clear(&mut self) {
-        let Self { points, point_rows, segments, segment_bytes, cuts, compared } = self;
+        let Self { points, point_rows, segments, segment_bytes, cuts, compared, compare_rows: _ } =
+            self;
         points.clear();
         point_rows.truncate(0);
         (*segments, *segment_bytes, *cuts, *compared) = Default::default();
@@ -107,7 +126,8 @@ impl ReadSet {
 
     /// Forgets all scans, and the look-ups of other keys.
     pub fn keep_only(&mut self, is_kept: impl Fn(TreeId, &[u8]) -> bool) {
-        let Self { points, point_rows, .. } = std::mem::take(self);
+        let Self { points, point_rows, compare_rows, .. } = std::mem::take(self);
+        self.compare_rows = compare_rows;
         for (point, (key, value)) in points.into_iter().zip(point_rows.iter()) {
             if is_kept(point.tree, key) {
                 self.points.push(point);
@@ -217,6 +237,7 @@ impl ReadSet {
             tree,
             present: value.is_some(),
             is_any_value: false,
+            columns: None,
             is_exempt: false,
             agrees_with,
             source,
@@ -234,6 +255,15 @@ impl ReadSet {
     /// From now on it matters only that the latest `add_point` found a row.
     pub fn disregard_last_value(&mut self) {
         self.points.last_mut().expect("there is a point").is_any_value = true;
+    }
+
+    /// From now on only these columns matter of the row that the latest `add_point` found.
+    #[inline]
+    pub fn narrow_last(&mut self, columns: Columns, compare: CompareRows) {
+        if self.last_value().is_some_and(|it| !Header::is_one(it)) {
+            self.points.last_mut().expect("there is a point").columns = Some(columns);
+            self.compare_rows = Some(compare);
+        }
     }
 
     /// The first lookup of the same key as the latest, if that found something else.
@@ -255,7 +285,16 @@ impl ReadSet {
     }
 
     fn admits(&self, index: usize, now: Option<&[u8]>) -> bool {
-        now == self.value(index) || (self.points[index].is_any_value && now.is_some())
+        now == self.value(index)
+            || (self.points[index].is_any_value && now.is_some())
+            || self.changed_columns(index, now).is_some_and(|(changed, used)| !changed.meets(used))
+    }
+
+    /// And those that were used, if the point has any and the row is still there.
+    fn changed_columns(&self, index: usize, now: Option<&[u8]>) -> Option<(Columns, Columns)> {
+        let (used, now) = self.points[index].columns.zip(now.filter(|it| !Header::is_one(it)))?;
+        let changed = (self.compare_rows?)(self.value(index)?, now);
+        Some((changed, used))
     }
 
     pub fn scanned_bytes(&self) -> usize {
@@ -378,13 +417,22 @@ impl ReadSet {
         let (mut cuts, mut flushed) = (Vec::new(), Vec::new());
         for (index, point) in self.points.iter().enumerate() {
             let is_excused = point.agrees_with > Generation::NONE
-                && database.0.runtime.planted(Bug("RunHitExcusesDelta"));
+                && database.0.runtime.planted(Bug("RunHitExcusesDelta"))
+                || point.slot == Slot::UNSEEN
+                    && database.0.runtime.planted(Bug("SpeculativeReadIsTrusted"));
             if latched.source(index) == point.source || is_excused {
                 continue;
             }
             match Entry::of(&latched.leaf(index), self.point_rows.row(index).0) {
                 Entry::Decided(value) if self.admits(index, value) => {}
-                Entry::Decided(_) => return Verdict::Changed(point.tree),
+                Entry::Decided(value) => {
+                    if let Some((changed, _)) = self.changed_columns(index, value) {
+                        let key = self.point_rows.row(index).0;
+                        database.0.speculations.note_conflict(point.tree, key, changed);
+                        database.0.speculations.note_meeting(|| database.0.counters.commits.get());
+                    }
+                    return Verdict::Changed(point.tree);
+                }
                 Entry::InRuns(trimmed) if database.suffices(point.agrees_with, trimmed) => {}
                 Entry::InRuns(trimmed) => flushed.push((index, trimmed)),
             }
@@ -464,7 +512,7 @@ impl ReadSet {
 impl<'a> Lookup<'a> {
     fn point(&self, tree: TreeId, key: &[u8]) -> Option<usize> {
         let reads = self.reads;
-        let mut exact = (0..reads.points.len()).filter(|&at| !reads.points[at].is_any_value);
+        let mut exact = (0..reads.points.len()).filter(|&at| reads.points[at].is_exact());
         if reads.points.len() <= RUN_POINTS {
             return exact.find(|&at| reads.is_of(at, tree, key));
         }

@@ -12,8 +12,8 @@ use conclave_pages::Lsn;
 use conclave_runtime::Runtime;
 use conclave_transaction::testing::{Setup, create_tree, drain};
 use conclave_transaction::{
-    AccessSet, Cursor, Database, Direction, Error, Intent, Result, Settings, Transaction, TreeId,
-    committed,
+    AccessSet, Columns, Cursor, Database, Direction, Error, Intent, Result, Settings, Transaction,
+    TreeId, committed,
 };
 use conclave_tree::Forest;
 use futures::future::try_join_all;
@@ -30,6 +30,8 @@ const TARIFFS: u64 = 200;
 const AUDITS: u64 = 5;
 
 struct Books {
+    /// If so, workers read each other's writes, and now and then one takes its own back.
+    speculates: bool,
     /// An account's count of entries, and its balance.
     accounts: TreeId,
     /// From an account and a number to the tariff, and the gain.
@@ -73,8 +75,9 @@ impl Books {
         };
         for (account, gain) in parties.into_iter().zip([u64::MAX, 1]) {
             let key = account.to_be_bytes();
-            let [count, balance] =
-                transaction.get(self.accounts, &key, Intent::Write).await?.map_or([0; 2], unpack);
+            let usage = (Intent::Write, Some(Columns::ALL));
+            let read = transaction.get_columns((self.accounts, &key), usage, None);
+            let [count, balance] = read.await?.map_or([0; 2], unpack);
             let (entry, mut row) =
                 (pack([account, count]), pack([count + 1, balance.wrapping_add(gain)]));
             row.resize(row.len() + count as usize / 2 % 5, 0);
@@ -122,8 +125,15 @@ impl Books {
                     false => (Job::Pay(group[at]), &self.payments),
                 };
                 transaction.renew(None, pages.age_now());
+                let admission =
+                    self.speculates.then(|| transaction.speculate(|_, _| Columns::ALL)).flatten();
+                let _ending = scopeguard::guard((), |()| database.end_speculation(admission));
                 let run = async {
                     transaction.prefetch(set).await?;
+                    if self.speculates && runtime.random_in(0..16) == 0 {
+                        self.attempt(&mut transaction, job).await?;
+                        transaction.rewind();
+                    }
                     self.run(&mut transaction, job).await
                 };
                 match run.await {
@@ -178,6 +188,15 @@ async fn rows_of(database: &Database, tree: TreeId) -> Vec<(Vec<u8>, Vec<u8>)> {
 
 #[test]
 fn payments_on_many_threads_keep_the_books_and_the_order_of_tariffs() {
+    pay_on_many_threads(false);
+}
+
+#[test]
+fn payments_that_read_each_others_writes_keep_them_too() {
+    pay_on_many_threads(true);
+}
+
+fn pay_on_many_threads(speculates: bool) {
     let directory = tempfile::tempdir().unwrap();
     let test = async |runtime: Runtime| {
         let (all, _disks) = Setup::small(8192)
@@ -198,7 +217,8 @@ fn payments_on_many_threads_keep_the_books_and_the_order_of_tariffs() {
         let (accounts, entries) =
             (create_tree(&databases[0]).await, create_tree(&databases[0]).await);
         let (payments, tariffs, audits, log) = Default::default();
-        let books = Arc::new(Books { accounts, entries, payments, tariffs, audits, log });
+        let books =
+            Arc::new(Books { speculates, accounts, entries, payments, tariffs, audits, log });
         let work = |(node, raises): (usize, bool)| {
             runtime.spawn_owned(books.clone().work(databases[node].clone(), raises))
         };

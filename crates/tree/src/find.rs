@@ -256,6 +256,13 @@ impl Forest {
         self.peek(&mut want.near(self.glimpse(&want))).is_some()
     }
 
+    /// Whether writers are probably queueing for the wanted leaf. It notes where that seems to be.
+    #[inline]
+    pub fn is_busy(&self, want: &mut Want) -> bool {
+        want.near = want.near.or_else(|| self.glimpse(want));
+        want.near.and_then(|page| self.pages().peek(page, want.mode)).is_some_and(Peek::is_busy)
+    }
+
     fn glimpse(&self, want: &Want) -> Option<PageId> {
         self.0.inner_cache.glimpse(self.root_of(want.tree), want)
     }

@@ -111,13 +111,29 @@ impl Seen {
 impl Forest {
     /// Latches all the wanted leaves, or none if any is not cached here in its mode.
     pub fn latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
-        let latch_at = |locate: &dyn Fn(&Want) -> Option<PageId>| {
-            let unseen =
-                wants.iter().map(|want| Some(Seen::new(Source::unseen(locate(want)?), want.mode)));
-            self.latch_seen(unseen.collect::<Option<_>>()?, false, || wants.iter().copied())
+        self.latch_at(wants, |want| want.near.or_else(|| self.guess(*want)))
+            .or_else(|| self.find_and_latch(wants))
+    }
+
+    /// The same if one is known to be no longer where it was. A busy leaf is not looked at, since its writers would
+    /// have to be waited for twice, and might split it in between.
+    pub fn find_and_latch(&self, wants: &[Want]) -> Option<Latched<'_>> {
+        let find = |want: &Want| Some(self.find_cached(want)?.page());
+        let spare_busy = |want: &Want| {
+            let mut guessed = want.near(self.guess(*want));
+            if self.is_busy(&mut guessed) { guessed.near } else { find(&guessed) }
         };
-        latch_at(&|want| want.near.or_else(|| self.guess(*want)))
-            .or_else(|| latch_at(&|want| Some(self.find_cached(want)?.page())))
+        self.latch_at(wants, spare_busy).or_else(|| self.latch_at(wants, find))
+    }
+
+    fn latch_at(
+        &self,
+        wants: &[Want],
+        locate: impl Fn(&Want) -> Option<PageId>,
+    ) -> Option<Latched<'_>> {
+        let unseen =
+            wants.iter().map(|want| Some(Seen::new(Source::unseen(locate(want)?), want.mode)));
+        self.latch_seen(unseen.collect::<Option<_>>()?, false, || wants.iter().copied())
     }
 
     /// The same, given the state in which each leaf was seen. The `wants` are looked at only

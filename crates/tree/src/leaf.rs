@@ -43,6 +43,9 @@ impl Source {
 pub struct Slot(Result<u16, u16>);
 
 impl Slot {
+    /// Goes with [`Source::unseen`].
+    pub const UNSEEN: Self = Self(Err(u16::MAX));
+
     #[inline]
     pub(crate) fn index(self) -> Result<usize, usize> {
         self.0.map(usize::from).map_err(usize::from)

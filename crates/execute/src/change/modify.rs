@@ -10,7 +10,7 @@ use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Action, Body, Expression, Modify, Node, OnConflict, Plan, Slot, Uses};
 use conclave_plan::protocol::Outcome;
 use conclave_plan::stop::{Flow, fail, unsupported};
-use conclave_transaction::{AccessSet, Intent, Lock, LockMode, Savepoint};
+use conclave_transaction::{AccessSet, Columns, Intent, Lock, LockMode, Savepoint};
 use conclave_types::{HashMap, HashSet};
 use conclave_value::Value;
 use futures::future::Either;
@@ -557,8 +557,8 @@ impl Changer<'_, '_> {
         let (mut key, mut current) = (Vec::new(), old.to_vec());
         table.encode_key(old, &mut key);
         self.executor.verify_unwritten(table, &key, found_at)?;
-        let value =
-            self.executor.work.transaction.get(table.tree_for(&key), &key, Intent::Write).await?;
+        let (row, usage) = ((table.tree_for(&key), &key[..]), (Intent::Write, Some(Columns::ALL)));
+        let value = self.executor.work.transaction.get_columns(row, usage, None).await?;
         let is_there = value
             .map(|value| table.decode(&key, value, |_| true, &mut current))
             .transpose()?
@@ -573,9 +573,7 @@ impl Changer<'_, '_> {
     async fn verify_untouched(&mut self, table: &Table, key: &[u8], frame: &Frame) -> Flow<()> {
         self.executor.verify_unwritten(table, key, frame.as_of)?;
         let mut read = async |as_of| -> Flow<_> {
-            let row =
-                self.executor.get(table, table.tree_for(key), key, Intent::Write, as_of).await?;
-            Ok(row.map(Vec::from))
+            self.executor.copy_of_row(table, key, Intent::Write, as_of).await
         };
         if read(None).await? != read(frame.as_of).await? {
             unsupported!("changing a row twice in one statement");
@@ -664,7 +662,7 @@ impl Changer<'_, '_> {
         [old, new]: [Slot; 2],
         frame: &mut Frame,
     ) -> Flow<Option<(Vec<u8>, Lock)>> {
-        let mut key = Vec::with_capacity(64);
+        let (mut key, usage) = (Vec::with_capacity(64), (Intent::Write, Some(Columns::ALL)));
         for &path in arbiters {
             // A key with a null in it is never found: its entries go on with the row's key.
             match table.index(path).filter(|index| !index.is_plain()) {
@@ -688,7 +686,7 @@ impl Changer<'_, '_> {
                 key = row_key.to_vec();
             }
             if let Some(value) =
-                self.executor.get(table, table.tree_for(&key), &key, Intent::Write, None).await?
+                self.executor.get_columns(table, (table.tree_for(&key), &key), usage, None).await?
             {
                 table.decode(&key, value, |_| true, &mut frame.slots[old..][..table.width()])?;
                 return Ok(Some((key, entry)));

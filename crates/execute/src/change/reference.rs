@@ -13,7 +13,7 @@ use conclave_plan::plan::{Access, Choices, Expression, Scan};
 use conclave_plan::stop::{Flow, Stop, error};
 use conclave_syntax::ast::{Privilege, ReferentialAction, unqualified};
 use conclave_transaction::{
-    Cursor, Direction, IngestedRun, Intent, KEY_LENGTH_MAX, RowAge, prefix_end,
+    Columns, Cursor, Direction, IngestedRun, Intent, KEY_LENGTH_MAX, RowAge, prefix_end,
 };
 use conclave_value::{Cast, Coercion, Type, Value, key};
 
@@ -733,7 +733,8 @@ impl Executor<'_> {
         key: &mut Vec<u8>,
         age: Option<RowAge>,
     ) -> Flow<bool> {
-        let found = self.get(parent, parent.tree_of(path), key, Intent::Read, None);
+        let usage = (Intent::Read, (path == Path::Primary).then_some(Columns::NONE));
+        let found = self.get_columns(parent, (parent.tree_of(path), key), usage, None);
         let Some(value) = found.await? else { return Ok(false) };
         if path != Path::Primary {
             value.clone_into(key);

@@ -8,7 +8,9 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::stop::{Abort, Detour, Flow, Stop, error};
 use conclave_runtime::Bug;
 use conclave_transaction as transaction;
-use conclave_transaction::{Direction, Intent, KEY_LENGTH_MAX, LockMode, Savepoint, TreeId};
+use conclave_transaction::{
+    Columns, Direction, Intent, KEY_LENGTH_MAX, LockMode, Savepoint, TreeId,
+};
 use conclave_value::Value;
 
 use super::oversight::Terms;
@@ -37,12 +39,24 @@ impl Patience {
 impl Executor<'_> {
     /// Looks a key up in one of the table's trees.
     #[inline]
-    pub async fn get(
+    pub fn get(
         &mut self,
         table: &Table,
         tree: TreeId,
         key: &[u8],
         intent: Intent,
+        as_of: Option<Savepoint>,
+    ) -> impl Future<Output = Flow<Option<&[u8]>>> {
+        self.get_columns(table, (tree, key), (intent, None), as_of)
+    }
+
+    /// See [`conclave_transaction::Transaction::get_columns`].
+    #[inline]
+    pub async fn get_columns(
+        &mut self,
+        table: &Table,
+        (tree, key): (TreeId, &[u8]),
+        usage: (Intent, Option<Columns>),
         as_of: Option<Savepoint>,
     ) -> Flow<Option<&[u8]>> {
         if key.len() > KEY_LENGTH_MAX {
@@ -51,7 +65,7 @@ impl Executor<'_> {
         if self.is_loading && self.is_still(table) {
             return Box::pin(self.get_still(table, tree, key)).await;
         }
-        Ok(self.work.transaction.get_as_of(tree, key, intent, as_of).await?)
+        Ok(self.work.transaction.get_columns((tree, key), usage, as_of).await?)
     }
 
     /// Whether the transaction has left the row with this key alone since that point. An outer join
@@ -76,10 +90,20 @@ impl Executor<'_> {
             return Ok(false);
         }
         // A large change is not among the buffered writes.
-        let then =
-            self.get(table, table.tree_for(&key), &key, Intent::Read, since).await?.map(Vec::from);
-        Ok(self.get(table, table.tree_for(&key), &key, Intent::Read, None).await?
-            == then.as_deref())
+        let then = self.copy_of_row(table, &key, Intent::Read, since).await?;
+        Ok(self.copy_of_row(table, &key, Intent::Read, None).await? == then)
+    }
+
+    /// As it is stored.
+    pub(crate) async fn copy_of_row(
+        &mut self,
+        table: &Table,
+        key: &[u8],
+        intent: Intent,
+        as_of: Option<Savepoint>,
+    ) -> Flow<Option<Vec<u8>>> {
+        let (row, usage) = ((table.tree_for(key), key), (intent, Some(Columns::ALL)));
+        Ok(self.get_columns(table, row, usage, as_of).await?.map(Vec::from))
     }
 
     async fn get_still(&mut self, table: &Table, tree: TreeId, key: &[u8]) -> Flow<Option<&[u8]>> {

@@ -153,6 +153,8 @@ impl Locking<'_, '_> {
         {
             return Ok(());
         }
+        // A commit of theirs would overtake the draw.
+        work.transaction.await_predecessors();
         let losses_max =
             if work.transaction.notes().len() > FEW_NOTES { 1 } else { OVERTAKINGS_MAX };
         let may_watch = !work.request.is_interactive

@@ -342,8 +342,12 @@ impl<'m> Machine<'m, '_> {
             && lookup.encode_key(registers, key)
             && key.len() <= KEY_LENGTH_MAX;
         let as_of = lookup.as_of.map(|it| self.points[it]);
-        let found =
-            if is_simple { transaction.try_get(table.tree_for(key), key, as_of) } else { None };
+        let usage = (lookup.intent, Some(lookup.columns));
+        let found = if is_simple {
+            transaction.try_get((table.tree_for(key), key), usage, as_of)
+        } else {
+            None
+        };
         if let Some(Some(value)) = found {
             table.decode_wanted(key, value, &lookup.wanted, &mut registers[lookup.row..])?;
         }
@@ -361,7 +365,12 @@ impl<'m> Machine<'m, '_> {
             is_found = entry.map(|row_key| row_key.clone_into(&mut key)).is_some();
         }
         if is_found {
-            match self.executor.get(table, table.tree_for(&key), &key, intent, as_of).await? {
+            let usage = (intent, Some(lookup.columns));
+            match self
+                .executor
+                .get_columns(table, (table.tree_for(&key), &key), usage, as_of)
+                .await?
+            {
                 Some(value) => table.decode_wanted(&key, value, &lookup.wanted, row)?,
                 None if let Some(index) = table.index(path) => {
                     return Err(entry_without_row(index));

@@ -399,8 +399,9 @@ impl<'e, 'a> Lowering<'e, 'a> {
                     (this.code.allocate(width), table.clone(), wanted.clone());
                 assert!(key.len() == table.key_length(path), "invariant L1: a key lacks a part");
                 columns.iter().zip(&key).for_each(|(column, &it)| this.code.copy(row + column, it));
-                let (key, intent) = (key.into(), scan.intent);
-                let lookup = Lookup { table, path, key, row, wanted, intent, as_of };
+                let (key, intent, columns) =
+                    (key.into(), scan.intent, table.stored_columns(&wanted));
+                let lookup = Lookup { table, path, key, row, wanted, columns, intent, as_of };
                 this.code.push(Step::Find(Box::new(lookup), absent));
                 this.statement.slots.extend(scan.row().zip(row..));
                 this.jump_unless_all(&scan.filter, absent)?;

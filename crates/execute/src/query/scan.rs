@@ -338,8 +338,10 @@ async fn read_row(
     frame: &mut Frame,
 ) -> Flow<bool> {
     let reads = reads_to_weigh(executor);
-    let value =
-        executor.get(&scan.table, scan.table.tree_for(key), key, scan.intent, frame.as_of).await?;
+    let (table, speculates) =
+        (&scan.table, executor.work.transaction.speculates() && !scan.skips_locked);
+    let usage = (scan.intent, speculates.then(|| table.stored_columns(&scan.wanted)));
+    let value = executor.get_columns(table, (table.tree_for(key), key), usage, frame.as_of).await?;
     let is_there = value.map(|it| decode(scan, key, it, frame)).transpose()?.is_some();
     if let Some(reads) = reads {
         Box::pin(exempt_moot_reads(executor, scan, reads, frame)).await?;

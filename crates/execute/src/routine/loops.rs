@@ -236,10 +236,7 @@ impl Loop {
                 .table(&table.name)
                 .is_ok_and(|it| it.storage_id() == table.storage_id());
             let mut read = async |as_of| -> Flow<_> {
-                Ok(executor
-                    .get(table, table.tree_for(&key), &key, Intent::Read, as_of)
-                    .await?
-                    .map(Vec::from))
+                executor.copy_of_row(table, &key, Intent::Read, as_of).await
             };
             if !is_there || read(None).await? != read(Some(*opened)).await? {
                 unsupported!(

@@ -16,6 +16,12 @@ pub struct Peek<'a> {
 }
 
 impl Peek<'_> {
+    /// Whether a writer has it just now, or has lately had to wait for it.
+    #[inline]
+    pub fn is_busy(self) -> bool {
+        self.frame.is_contended() || self.frame.contents.is_locked_exclusive()
+    }
+
     /// Shows `look` the page, if that disturbs nobody. One that writers wait for is in some processor's
     /// cache anyway, and its latch had better be left alone.
     #[inline]

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{Deferral, OnCommit, ReferentialAction, unqualified};
-use conclave_transaction::{Prefixer, RowAge, TreeId};
+use conclave_transaction::{Columns, Prefixer, RowAge, TreeId};
 use conclave_types::codec;
 use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key, row};
 use serde::{Deserialize, Serialize};
@@ -701,6 +701,35 @@ impl Table {
         self.decode(key, value, |column| wanted[column], values)
     }
 
+    /// Those of the stored values that [`Self::decode_wanted`] uses.
+    #[inline]
+    pub fn stored_columns(&self, wanted: &[bool]) -> Columns {
+        let mut columns = Columns::NONE;
+        for (position, _) in self.stored.iter().enumerate().filter(|it| wanted[*it.1]) {
+            columns = columns.with(position);
+        }
+        if self.stored.iter().all(|&it| wanted[it]) { Columns::ALL } else { columns }
+    }
+
+    /// The values in which two stored rows of any table differ. One that is lacking differs from all.
+    pub fn compare_rows(mut one: &[u8], mut other: &[u8]) -> Columns {
+        fn next<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+            let whole = *rest;
+            (whole.is_empty() || row::skip(rest).is_ok())
+                .then(|| &whole[..whole.len() - rest.len()])
+        }
+        let (mut changed, mut position) = (Columns::NONE, 0);
+        while one != other {
+            match next(&mut one).zip(next(&mut other)) {
+                Some((one, other)) if one == other => {}
+                Some(_) => changed = changed.with(position),
+                None => return Columns::ALL,
+            }
+            position += 1;
+        }
+        changed
+    }
+
     /// How runs should group the keys of `path`: by all but the last column if they are unique, and
     /// otherwise by the indexed values, which many rows may share.
     pub fn prefixer(&self, path: Path) -> Option<Prefixer> {
@@ -779,5 +808,32 @@ impl Table {
         let error =
             error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
         self.blame(name, if columns.is_empty() { error } else { error.with_detail(detail) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_rows_are_compared_value_by_value() {
+        let stored = |values: &[Value]| {
+            let mut bytes = Vec::new();
+            values.iter().for_each(|it| row::encode(it, &mut bytes));
+            bytes
+        };
+        let (mut values, only) = (vec![Value::Int(1); 40], |at| Columns::NONE.with(at));
+        values[1] = Value::text("code");
+        let old = stored(&values);
+        assert_eq!(Table::compare_rows(&old, &old), Columns::NONE);
+        for (at, value) in
+            [(0, Value::Int(1 << 40)), (1, Value::Null), (2, Value::text("x")), (39, Value::Int(2))]
+        {
+            let mut new = values.clone();
+            new[at] = value;
+            assert_eq!(Table::compare_rows(&old, &stored(&new)), only(at));
+        }
+        assert_eq!(Table::compare_rows(&stored(&values[..2]), &stored(&values[..3])), only(2));
+        assert_eq!(Table::compare_rows(&old, &old[..3]), Columns::ALL);
     }
 }

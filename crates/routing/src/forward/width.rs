@@ -1,5 +1,7 @@
 //! How many requests run at once. On a few hot rows, more would only get in each other's way.
 
+use conclave_transaction::Counts;
+
 /// It is reviewed after so many calls.
 const CALLS_PER_REVIEW: u64 = 2048;
 /// A crowd ends few calls, so it is looked for after so many.
@@ -16,6 +18,12 @@ const FEW_CONFLICTS_IF_WIDE: u64 = 8;
 const WIDE: usize = 10;
 /// Conflicts may come from elsewhere, and one slow call must not hold up all others.
 const NARROWEST: usize = 2;
+/// Waiting for a rival hurts only the one that waits, so the time of so many runs counts as one that is thrown away.
+const WAITS_PER_CONFLICT: u64 = 2;
+
+pub(super) fn lost_runs(counts: Counts) -> u64 {
+    counts.conflicts + counts.waited_runs / WAITS_PER_CONFLICT
+}
 
 pub(super) struct Width {
     width: usize,

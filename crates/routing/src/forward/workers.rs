@@ -16,6 +16,7 @@ use conclave_runtime::{Bug, Runtime};
 use futures::FutureExt;
 
 use super::inbox::Permit;
+use super::width::lost_runs;
 use super::{Chain, Forwarded, Kind};
 use crate::Router;
 
@@ -99,7 +100,7 @@ impl<W: Worker> Shift<W> {
         loop {
             match forwarder
                 .inbox
-                .take(self.permit, (&mut self.group, enough), || database.counts().conflicts)
+                .take(self.permit, (&mut self.group, enough), || lost_runs(database.counts()))
             {
                 Ok(calls) => (self.permit, since_pause) = (Permit::Kept, since_pause + calls),
                 Err(call) => {

@@ -12,8 +12,9 @@ use conclave_execute::Engine;
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::statement::Statement;
 use conclave_execute::work::Work;
+use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Decline, Flow, Stop};
-use conclave_routing::{Chain, Forwarded, Pauses};
+use conclave_routing::{Chain, Forwarded, Pauses, RequestId};
 use conclave_runtime::Instant;
 use conclave_transaction::{AccessSet, SessionId};
 use conclave_types::codec;
@@ -22,7 +23,7 @@ use futures::future::poll_immediate;
 use super::hub::{ForwardedRequest, until};
 use super::reply::{BLOCKED_AFTER, Form, Verdict, declined, is_blocked, lost, reply_for};
 use super::stage::{Ground, OpenChain, Stage};
-use crate::script::{Ending, Script, Site};
+use crate::script::{Ending, Script, Site, WIDE_STATEMENTS};
 
 /// Only its first call may go on after a chain has run for so long.
 const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
@@ -184,16 +185,9 @@ impl Runner {
             let fetch = fetch_or_decline(engine, work, access_set);
             fetched = Box::pin(until(engine, end, fetch)).await;
         }
-        let outcome = if let Err(stop) = fetched {
-            Err(stop)
-        } else {
-            let mut run = pin!(script.run(engine, None, access_set));
-            let mut run =
-                poll_fn(|context| id.blamed_for(|| run.as_mut().poll(context)).map_ok(|it| it.0));
-            match poll_immediate(&mut run).await {
-                Some(outcome) => outcome,
-                None => Box::pin(until(engine, end, run)).await,
-            }
+        let outcome = match fetched {
+            Ok(()) => run_script(script, engine, (id, access_set), end).await,
+            Err(stop) => Err(stop),
         };
         if outcome.is_err() {
             self.stopped_in = script.current_statement().cloned();
@@ -224,6 +218,31 @@ impl Runner {
 async fn fetch_or_decline(engine: &Engine, work: &mut Work, access_set: &AccessSet) -> Flow<()> {
     let hub = engine.router().prefetch_or_route(&mut work.transaction, access_set).await?;
     hub.map_or(Ok(()), |_| Err(Stop::declined(Decline::OtherHome)))
+}
+
+/// It speculates until it first has to wait. Only then does it need a timer for its `end`.
+#[inline]
+async fn run_script(
+    script: &mut Script,
+    engine: &Engine,
+    (id, access_set): (RequestId, &AccessSet),
+    end: (&Forwarded, u32, Instant),
+) -> Flow<Ending> {
+    // Wide ones would nearly all wait for each other.
+    let is_narrow = script.steps.len() < WIDE_STATEMENTS;
+    let admission =
+        is_narrow.then(|| script.work.transaction.speculate(Table::compare_rows)).flatten();
+    let admission = scopeguard::guard(admission, |it| engine.database().end_speculation(it));
+    let mut run = pin!(script.run(engine, None, access_set));
+    let mut run = poll_fn(|context| id.blamed_for(|| run.as_mut().poll(context)).map_ok(|it| it.0));
+    if let Some(outcome) = poll_immediate(&mut run).await {
+        return outcome;
+    }
+    // Only so can simulated calls, which share one thread, meet each other's writes.
+    if !engine.runtime().buggify("sql: a call speculates while it waits") {
+        engine.database().end_speculation(*admission);
+    }
+    Box::pin(until(engine, end, run)).await
 }
 
 /// Tells the origin of the call that has stopped.

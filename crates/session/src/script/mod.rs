@@ -37,6 +37,8 @@ use crate::step::Step;
 
 /// An ordinary role's attempt that takes this long must back off before it gets priority, or it could stall payments.
 const SLOW_ATTEMPT: Duration = Duration::from_millis(50);
+/// A transaction with fewer gets through by chance soon enough, and needs no serial queue.
+pub(crate) const WIDE_STATEMENTS: usize = 10;
 
 pub(super) struct Script {
     pub work: Work,

@@ -20,12 +20,10 @@ use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, Error};
 use conclave_value::{SqlError, SqlState};
 
-use super::{Ended, Phase, SLOW_ATTEMPT, Script};
+use super::{Ended, Phase, SLOW_ATTEMPT, Script, WIDE_STATEMENTS};
 use crate::command::Block;
 use crate::step::Step;
 
-/// A transaction with fewer gets through by chance soon enough, and needs no serial queue.
-const WIDE_STATEMENTS: usize = 10;
 /// How long a replay that has been interrupted may wait for a lock, to save its savepoints.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 

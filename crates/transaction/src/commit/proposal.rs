@@ -126,8 +126,11 @@ impl Proposal {
         let keeps_first = self.reads.begins_in_root_tree() && !self.writes.touches(TreeId::ROOT);
         let wants = || self.reads.wants().chain(self.writes.iter().map(|write| write.want()));
         let seen = self.located.is_empty().then(|| self.seen(forest)).flatten();
-        seen.and_then(|seen| forest.latch_seen(seen, keeps_first, wants))
-            .or_else(|| forest.latch(&self.wants()))
+        match seen {
+            Some(seen) => (forest.latch_seen(seen, keeps_first, wants))
+                .or_else(|| forest.find_and_latch(&self.wants())),
+            None => forest.latch(&self.wants()),
+        }
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::proof::EarlyProof;
 use crate::commit::{Goal, LARGE_COMMIT_BYTES, Obstacle, Proposal};
+use crate::speculation::End;
 use crate::{ChangePart, Commit, Error, RESERVED, Result, Transaction, Validated};
 
 /// A copy applies a smaller commit in a few milliseconds.
@@ -239,17 +240,24 @@ impl Transaction {
             // Finding its leaves afresh costs less than latching them all to learn that one has split.
             Box::pin(this.overcome(Obstacle::MissingLeaves)).await?;
         }
-        let mut patience = this.database.patience();
+        let (mut patience, shared) = (this.database.patience(), &this.database.0);
+        this.speculation.await_predecessors((&shared.speculations, &shared.runtime), true);
         loop {
             this.database.committer().commit(std::slice::from_mut(&mut this.attempt.proposal));
             match this.attempt.proposal.take_outcome() {
                 Ok(validated) => {
+                    this.end_speculation(if goal == Goal::Apply {
+                        End::Committed
+                    } else {
+                        End::Otherwise
+                    });
                     this.let_go();
                     return Ok(validated);
                 }
                 Err(Obstacle::Changed(TreeId::ROOT))
                     if renewals.next().is_some() && Box::pin(this.renew_premise()).await? => {}
                 Err(Obstacle::Changed(tree)) => {
+                    this.end_speculation(End::Lost);
                     this.attempt.changed_tree = Some(tree);
                     return Err(Error::Conflict);
                 }

@@ -10,6 +10,7 @@ mod proof;
 mod restart;
 pub(crate) mod serial_queue;
 mod snapshot;
+mod speculate;
 
 use std::sync::Arc;
 
@@ -38,9 +39,11 @@ use crate::reads::Spot;
 use crate::retention::{Horizons, RowAge, if_kept, with_age};
 use crate::rows::{Cursor, Direction, KeyRange};
 use crate::snapshot::{Coverage, ReadAhead, Shortfall, Snapshot};
+use crate::speculation::{End, Speculation};
 use crate::writes::Savepoint;
 use crate::{
-    Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED, Result, fresh,
+    Columns, CompareRows, Database, Error, FreshTree, Intent, KEY_LENGTH_MAX, KeyBuffer, RESERVED,
+    Result, fresh,
 };
 
 /// A strictly serializable transaction. Dropping it rolls it back.
@@ -67,6 +70,9 @@ pub struct Transaction {
     pub(crate) stopwatch: Stopwatch,
     pub(crate) findings: Findings,
     pub(crate) fetches: Fetches,
+    speculation: Speculation,
+    /// Present if it speculates.
+    compare_rows: Option<CompareRows>,
     conflicts: u32,
     reads_lost: usize,
     /// When the present run of conflicts began.
@@ -182,6 +188,8 @@ impl Transaction {
             stopwatch: Stopwatch::default(),
             findings: Findings::default(),
             fetches: Fetches::default(),
+            speculation: Speculation::default(),
+            compare_rows: None,
             conflicts: 0,
             reads_lost: 0,
             conflicting_since: None,
@@ -191,6 +199,7 @@ impl Transaction {
     /// Rolls back, and becomes what [`Database::begin_for`] or [`Database::begin_aged`] would give. That
     /// allocates nothing, and touches no count that threads share.
     pub fn renew(&mut self, new_origin: Option<Member>, new_age: Age) {
+        self.end_speculation(End::Otherwise);
         let Self {
             database,
             age,
@@ -211,6 +220,8 @@ impl Transaction {
             stopwatch,
             findings,
             fetches,
+            speculation: _,
+            compare_rows,
             conflicts,
             reads_lost,
             conflicting_since,
@@ -222,7 +233,8 @@ impl Transaction {
         (*age, *origin, *coverage) = (new_age, new_origin, Coverage::All);
         (*memory, *priority, *serial_queue, *locking, *shortfall, *anchor) = Default::default();
         (*will_write, *has_assumed_wrongly, *horizons, *stopwatch, *fetches) = Default::default();
-        (*conflicts, *reads_lost, *conflicting_since, *is_counted) = Default::default();
+        (*conflicts, *reads_lost, *conflicting_since, *is_counted, *compare_rows) =
+            Default::default();
     }
 
     /// Tells `stopwatch` what the transaction waits for, from now on.
@@ -259,11 +271,21 @@ impl Transaction {
     }
 
     /// The same, but blind to the writes since the savepoint, if one is given.
-    pub async fn get_as_of(
+    pub fn get_as_of(
         &mut self,
         tree: TreeId,
         key: &[u8],
         intent: Intent,
+        as_of: Option<Savepoint>,
+    ) -> impl Future<Output = Result<Option<&[u8]>>> {
+        self.get_columns((tree, key), (intent, None), as_of)
+    }
+
+    /// The same. A caller that names `columns` must use no others, and must not forget the read: see [`Self::speculate`].
+    pub async fn get_columns(
+        &mut self,
+        (tree, key): (TreeId, &[u8]),
+        (intent, columns): (Intent, Option<Columns>),
         as_of: Option<Savepoint>,
     ) -> Result<Option<&[u8]>> {
         let mut found = if self.attempt.proposal.writes.get(tree, key, as_of).is_some() {
@@ -271,7 +293,7 @@ impl Transaction {
         } else if self.is_on_snapshot() {
             Box::pin(self.look_up_on_snapshot(tree, key, as_of)).await?
         } else {
-            match self.look_up_here(tree, key, None) {
+            match self.look_up_columns((tree, key), intent, columns) {
                 Some(Lead::Read) => Found::Read,
                 lead => Box::pin(self.look_up(tree, key, intent, lead)).await?,
             }
@@ -285,12 +307,12 @@ impl Transaction {
         self.stored(found, tree, key)
     }
 
-    /// The same if it takes no wait and meets no error. Otherwise [`Self::get_as_of`] must be asked.
+    /// The same if it takes no wait and meets no error. Otherwise [`Self::get_columns`] must be asked.
     #[inline]
     pub fn try_get(
         &mut self,
-        tree: TreeId,
-        key: &[u8],
+        (tree, key): (TreeId, &[u8]),
+        (intent, columns): (Intent, Option<Columns>),
         as_of: Option<Savepoint>,
     ) -> Option<Option<&[u8]>> {
         let found = if self.attempt.proposal.writes.get(tree, key, as_of).is_some() {
@@ -298,7 +320,8 @@ impl Transaction {
         } else {
             let has_room = self.memory.covers(self.memory_bytes() + key.len() + 2 * ENTRY_SIZE_MAX);
             (has_room && !self.is_on_snapshot()).then_some(())?;
-            matches!(self.look_up_here(tree, key, None)?, Lead::Read).then_some(Found::Read)?
+            matches!(self.look_up_columns((tree, key), intent, columns)?, Lead::Read)
+                .then_some(Found::Read)?
         };
         self.stored(found, tree, key).ok().filter(|stored| !stored.is_some_and(Header::is_one))
     }
@@ -584,6 +607,8 @@ impl Transaction {
         }
         let spot = self.attempt.proposal.reads.recent_spot(tree, key);
         self.attempt.proposal.writes.set(tree, key, value, spot);
+        let shown = || value.filter(|it| !Header::is_one(it)).zip(spot.map(|it| it.source.page));
+        self.speculation.write(&self.database.0.speculations, (tree, key), shown);
         self.account_for_memory()
     }
 
@@ -645,6 +670,7 @@ impl Transaction {
 
     /// Undoes the writes made since `savepoint`. The reads still count.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.speculation.withdraw(&self.database.0.speculations);
         self.attempt.proposal.writes.rollback_to(savepoint);
         self.roll_back_changes(savepoint);
         if let Some(bulk_transaction) = &mut self.attempt.bulk_transaction {

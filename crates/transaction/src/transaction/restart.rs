@@ -8,6 +8,7 @@ use conclave_profile::Wait;
 use conclave_tree::TreeId;
 
 use super::{Attempt, Transaction};
+use crate::speculation::End;
 use crate::{Error, Result};
 
 /// A transaction that reads more than this is wide: it is unlikely to slip in between writers.
@@ -71,6 +72,7 @@ impl Transaction {
 
     /// Forgets all reads and writes, when there has been no conflict.
     pub fn rewind(&mut self) {
+        self.end_speculation(End::Otherwise);
         self.attempt.clear();
         self.database.0.memory.give_back(&mut self.memory);
         self.let_go();
@@ -90,6 +92,7 @@ impl Transaction {
     /// Forgets all reads and writes after a `Conflict`, and takes measures against meeting it
     /// again. The transaction keeps its age.
     pub async fn restart(&mut self) -> Result<()> {
+        self.end_speculation(End::Lost);
         let (failed, shared) = (&self.attempt, &self.database.0);
         shared.memory.give_back(&mut self.memory);
         shared.counters.conflicts.increment();

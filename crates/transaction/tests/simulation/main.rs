@@ -5,6 +5,7 @@ mod replicas;
 mod rows;
 mod rules;
 mod snapshots;
+mod speculation;
 mod trees;
 mod turns;
 
