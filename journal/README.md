@@ -1068,6 +1068,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1062. Members that are loading, cold or split](decisions/1062-busy-cold-and-split-members.md)
 - [Changed tests of 0.6.0: slow pairs](checks/changed-tests-0.6.0-slow-pairs.md)
 - [901. Locks follow their sole user](decisions/901-locks-follow-their-sole-user.md)
+- [1120. Roles own things](decisions/1120-roles-own-things.md)
 - [Changed tests of 0.6.0: backups](checks/changed-tests-0.6.0-backup.md)
 - [Tests of clocks that changed for 0.6.0](checks/changed-tests-0.6.0-clocks.md)
 - [Tests of disks that were changed for 0.6.0](checks/changed-tests-0.6.0-disks.md)

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, write_change};
+use conclave_plan::catalog::{Catalog, Edit, MAINTENANCE_DATABASE, Object, Rights, write_change};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, error};
 use conclave_plan::system::ADMINISTRATOR_OID;
+use conclave_syntax::ast::Privilege;
 use conclave_value::SqlError;
 
 use crate::Engine;
@@ -53,6 +54,15 @@ impl Engine {
         let defaults = catalog.defaults_of(role.unwrap_or(ADMINISTRATOR_OID), database == name);
         let is_for_maintenance = database != name;
         let owner = role.and_then(|oid| catalog.owner_of(oid));
+        if let (Some(Object::Role(role)), false) = (owner, is_for_maintenance)
+            && !Rights::of(role).allow_on_database(&catalog, Privilege::Connect)
+        {
+            return Err(error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for database \"{name}\""
+            )
+            .with_detail("User does not have CONNECT privilege."));
+        }
         let is_superuser = matches!(owner, Some(Object::Role(it)) if it.is_superuser);
         Ok(LoginDefaults { database: database.into(), is_for_maintenance, defaults, is_superuser })
     }

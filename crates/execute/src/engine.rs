@@ -272,10 +272,15 @@ impl Engine {
     /// is in the cluster's secrets, not here.
     pub async fn login(&self, role: &str) -> Result<Option<Login>, SqlError> {
         let catalog = self.serving(self.current_catalog()).await?;
-        Ok(catalog.role(role).filter(|role| role.can_log_in).and_then(|role| {
-            let connection_limit = role.connection_limit.filter(|_| !role.is_superuser);
-            Some(Login { oid: role.oid, verifier: role.verifier.clone()?, connection_limit })
-        }))
+        let now = conclave_value::timestamp_of(self.runtime().wall_clock());
+        let has_expired = |until| until < now;
+        Ok(catalog
+            .role(role)
+            .filter(|role| role.can_log_in && !role.details.valid_until.is_some_and(has_expired))
+            .and_then(|role| {
+                let connection_limit = role.connection_limit.filter(|_| !role.is_superuser);
+                Some(Login { oid: role.oid, verifier: role.verifier.clone()?, connection_limit })
+            }))
     }
 
     /// The identifier of the role that has this name now, for a session that needs no password.

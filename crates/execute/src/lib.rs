@@ -75,6 +75,9 @@
 //!   and its request then gets 08007 in place of 57P03 or 57P01.
 //! - **16. Every change of a published table is in its transaction's change log,** in the order in which it was made, and
 //!   after the table's definition at that time (`change::publish`). Rows that `ALTER TABLE` converts are no such change.
+//! - **18. A role changes only what it owns, at a bounded pace, and nothing that it makes runs with rights that it was not lent.**
+//!   Each definition passes `define::permission`, which refuses what it does not know, and `define::quota`. Code that has an
+//!   owner's rights is checked for impostors each time it is bound anew or entered (`Executor::refuse_impostors`).
 
 #![recursion_limit = "256"] // A statement's future nests those of all the layers below.
 

@@ -50,6 +50,8 @@ pub struct History {
     /// The statements from this one on are planned by cost, if they are on a snapshot.
     pub first_planned_by_cost: Option<u32>,
     pub(crate) log_of_deletes: LogOfDeletes,
+    /// It has waited for its role's turn to change the schema.
+    pub(crate) has_queued_to_define: bool,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
     /// Tables that a bulk transaction would read, and that its plans do not name.
@@ -114,6 +116,7 @@ impl Default for History {
             is_dear: false,
             first_planned_by_cost: None,
             log_of_deletes: LogOfDeletes::Inline,
+            has_queued_to_define: false,
             is_replayable: true,
             subjects: Vec::new(),
             undone: Vec::new(),

@@ -57,8 +57,11 @@ const OTHERWISE: &str = r"
         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND indisprimary)
     UNION SELECT format('%s will have the default replica identity', oid::regclass) FROM r
         WHERE relkind = 'r' AND relreplident = 'i'
-    UNION SELECT format('the role %s owns objects, but only administrators will change the schema', relowner::regrole)
-        FROM r JOIN pg_roles o ON o.oid = relowner WHERE NOT rolsuper
+    UNION SELECT format('the membership of %s in %s is not carried over. Grant it here', member::regrole, roleid::regrole)
+        FROM pg_auth_members WHERE roleid::regrole::text !~ '^pg_'
+    UNION SELECT 'the owner of the database, and the privileges on it, are not carried over. Set them with ALTER DATABASE and GRANT'
+        FROM pg_database d JOIN pg_roles o ON o.oid = datdba
+        WHERE datname = current_database() AND (NOT rolsuper OR datacl IS NOT NULL)
     ORDER BY 1";
 
 /// Prints the list, and fails if anything is refused. Every object is made, and then rolled back.

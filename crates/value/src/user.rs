@@ -6,6 +6,8 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -51,8 +53,23 @@ impl Labeled {
 
 static INTERNED: Mutex<BTreeMap<(u32, String), Vec<&'static UserType>>> =
     Mutex::new(BTreeMap::new());
+static INTERNED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 impl UserType {
+    /// Roughly what all the definitions take that this process has met. It is never given back.
+    pub fn interned_bytes() -> usize {
+        INTERNED_BYTES.load(Relaxed)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        const PART_BYTES: usize = 128;
+        let parts = match &self.shape {
+            Shape::Enum(labels) => labels.len(),
+            Shape::Row(fields) => fields.len(),
+        };
+        (parts + 3) * PART_BYTES
+    }
+
     pub fn new(oid: u32, name: impl Into<String>, shape: Shape) -> Self {
         Self { oid, name: name.into(), shape, itself: OnceLock::new() }
     }
@@ -63,6 +80,7 @@ impl UserType {
         let known = versions.iter().copied().find(|known| known.shape.is_same(&self.shape));
         Type::User(known.unwrap_or_else(|| {
             let new = &*Box::leak(Box::new(Self { itself: OnceLock::new(), ..self }));
+            INTERNED_BYTES.fetch_add(new.memory_bytes(), Relaxed);
             versions.push(new);
             new
         }))

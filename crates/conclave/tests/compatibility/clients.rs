@@ -422,8 +422,10 @@ fn a_dump_has_the_extensions_that_it_needs() {
 fn grants_that_a_dump_makes_along_with_others_warn_of_what_they_cannot_give() {
     let cluster = start_cluster(false);
     let mut peer = crate::peer::Peer::log_in(&cluster, 1);
-    peer.query("create role clerk; create schema books; create table books.till ()");
-    for grant in ["all on schema public", "all on schema books", "select, trigger on books.till"] {
+    peer.query(
+        "create role clerk; create schema books authorization clerk; create table books.till ()",
+    );
+    for grant in ["references, trigger on books.till", "select, trigger on books.till"] {
         let answer = peer.query(&format!("grant {grant} to clerk"));
         assert!(answer.has("WARNING 01007") && answer.has("done GRANT"), "{grant}: {answer}");
     }

@@ -41,6 +41,16 @@ fn syntax() {
 }
 
 #[test]
+fn own_objects() {
+    compare(include_str!("cases/own_objects.sql"));
+}
+
+#[test]
+fn groups() {
+    compare(include_str!("cases/groups.sql"));
+}
+
+#[test]
 fn column_sources() {
     compare(include_str!("cases/column_sources.sql"));
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{
-    Absence, Catalog, Change, Edit, Exclusion, Object, ObjectKey, Role, TableLock, TableLockTarget,
-    read_table_lock, write_change,
+    Absence, Catalog, Change, Edit, Exclusion, Object, ObjectKey, Role, Securable, TableLock,
+    TableLockTarget, read_table_lock, write_change,
 };
 use conclave_plan::replication::{Record, SerialPlace};
 use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
@@ -252,7 +252,9 @@ fn new_parents(base: &Catalog, change: &Change) -> Vec<TreeId> {
 fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet<TreeId>) -> bool {
     match (&change.key, &change.old) {
         (ObjectKey::Relation(_), None) => true,
-        (ObjectKey::Comment(oid, _), None) => base.owner_of(*oid).is_none(),
+        (ObjectKey::Comment(oid, _) | ObjectKey::Acl(Securable::Type(oid)), None) => {
+            base.owner_of(*oid).is_none()
+        }
         (_, Some(Object::Table(table))) => held.contains(&table.storage_id()),
         (_, Some(Object::Role(old))) => {
             matches!(&change.new, Some(Object::Role(new)) if visible_parts(new) == visible_parts(old))
@@ -263,9 +265,17 @@ fn is_covered(base: &Catalog, change: &Change, held: &std::collections::BTreeSet
 
 /// No statement can see a password.
 fn visible_parts(role: &Role) -> impl PartialEq {
-    let Role { oid, name, can_log_in, is_superuser, verifier: _, connection_limit, can_replicate } =
-        role;
-    (oid, name, can_log_in, is_superuser, connection_limit, can_replicate)
+    let Role {
+        oid,
+        name,
+        can_log_in,
+        is_superuser,
+        verifier: _,
+        connection_limit,
+        can_replicate,
+        details,
+    } = role;
+    (oid, name, can_log_in, is_superuser, connection_limit, can_replicate, details)
 }
 
 /// What an ordinary transaction would write itself, just before its commit.

@@ -236,6 +236,7 @@ impl Definer<'_, '_> {
             let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
             (binder.default_of(column)?, binder.finish())
         };
+        self.executor.authorize_all(&uses)?;
         // The definition is written back afterwards, so no routine may change the schema meanwhile.
         let mut frame = Frame::new(&[], slot_count);
         frame.reads_tables = true;
@@ -408,6 +409,7 @@ impl Definer<'_, '_> {
             self.executor.work.remove_object(&comment).await?;
         }
         let mut new = Table::clone(self.catalog().table(&old.name)?);
+        new.grants.forget_column(position);
         let column = &mut new.columns[position];
         (column.is_dropped, column.not_null, column.default, column.missing) =
             (true, false, None, Value::Null);

@@ -16,17 +16,26 @@ const SETTINGS_MAX: usize = 64;
 const SETTING_BYTES_MAX: usize = 8 << 10;
 
 impl AccessDefiner<'_, '_> {
-    fn database_name(&self) -> &str {
+    pub(super) fn database_name(&self) -> &str {
         self.executor.engine.database_name_in(self.executor.catalog())
     }
 
     /// What the maintenance database changes must be common to both, since it has no catalog of its own.
     pub(super) fn require_database_for(&self, statement: &Statement) -> Flow<()> {
         use Statement::{AlterRole, CreateRole, Drop, RenameDatabase, SetDefault};
+        use conclave_syntax::ast::AccessStatement::{Membership, OnDatabases, SetDatabaseOwner};
         match statement {
             _ if !self.executor.catalog().is_for_maintenance() => Ok(()),
             CreateRole { .. } | AlterRole { .. } | RenameDatabase { .. } | SetDefault(_) => Ok(()),
             Drop(drop) if drop.kind == ObjectKind::Role => Ok(()),
+            Statement::Access(it)
+                if matches!(
+                    **it,
+                    Membership { .. } | OnDatabases { .. } | SetDatabaseOwner { .. }
+                ) =>
+            {
+                Ok(())
+            }
             _ => {
                 let what = format!("changing the database \"{MAINTENANCE_DATABASE}\"");
                 let hint = format!("Connect to the database \"{}\".", self.database_name());
@@ -35,7 +44,7 @@ impl AccessDefiner<'_, '_> {
         }
     }
 
-    fn require_database_named(&self, name: &str) -> Flow<()> {
+    pub(super) fn require_database_named(&self, name: &str) -> Flow<()> {
         match name {
             _ if name == self.database_name() => Ok(()),
             MAINTENANCE_DATABASE => unsupported!("changing the database \"{name}\""),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Audience, Catalog, Object, PUBLIC, Routine, Table};
+use conclave_plan::catalog::{Audience, Catalog, Object, PUBLIC, Routine, Securable, Table};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ObjectKind, ObjectName};
@@ -115,22 +115,7 @@ impl Definer<'_, '_> {
         for wanted in &statement.objects {
             match find_object(self.catalog(), kind, wanted) {
                 found if kind == ObjectKind::Schema && (found.is_ok() || wanted.name == PUBLIC) => {
-                    let contents = contents_of(self.catalog(), &wanted.name);
-                    if let (Some(first), false) = (contents.first(), cascade) {
-                        return Err(depended_on(
-                            &format!("schema {}", wanted.name),
-                            &first.title(),
-                        )
-                        .into());
-                    }
-                    self.drop_extensions_in(&wanted.name, cascade).await?;
-                    for object in contents.into_iter().chain(found) {
-                        // A table takes its sequences along.
-                        if self.catalog().object(&object.key()).is_some() {
-                            self.remove(&object).await?;
-                            dropped.push(object);
-                        }
-                    }
+                    self.remove_schema(&wanted.name, cascade, &mut dropped).await?
                 }
                 Ok(Object::Table(table)) if kind == ObjectKind::Trigger => {
                     self.drop_triggers(&table, |trigger| trigger.name == wanted.name).await?
@@ -171,6 +156,33 @@ impl Definer<'_, '_> {
         Ok(super::tags(kind)[1])
     }
 
+    /// Adds what it removes to `dropped`, whose dependents are left to the caller. `public` is only emptied.
+    pub(super) async fn remove_schema(
+        &mut self,
+        name: &str,
+        cascade: bool,
+        dropped: &mut Vec<Object>,
+    ) -> Flow<()> {
+        let contents = contents_of(self.catalog(), name);
+        if let (Some(first), false) = (contents.first(), cascade) {
+            return Err(depended_on(&format!("schema {name}"), &first.title()).into());
+        }
+        self.drop_extensions_in(name, cascade).await?;
+        let oid = self.oid_of_schema(name).expect("it has been found");
+        for defaults in self.catalog().default_privileges_in(oid) {
+            self.executor.work.remove_object(&defaults).await?;
+        }
+        let schema = self.catalog().schema(name).cloned().map(Object::Schema);
+        for object in contents.into_iter().chain(schema) {
+            // A table takes its sequences along.
+            if self.catalog().object(&object.key()).is_some() {
+                self.remove(&object).await?;
+                dropped.push(object);
+            }
+        }
+        Ok(())
+    }
+
     async fn drop_index(&mut self, table: &Table, name: &str, cascade: bool) -> Flow<()> {
         let part = table.find_index(name).expect("the table was found by it");
         if table.find_constraint(name) == Some(part) {
@@ -201,6 +213,10 @@ impl Definer<'_, '_> {
             Object::Sequence(sequence) => {
                 self.executor.drawing().lock_sequence(sequence).await?;
                 self.executor.work.transaction.drop_tree(sequence.tree)?;
+            }
+            Object::Type(_) | Object::Domain(_) => {
+                let unowned = self.catalog().initial_acl(Securable::Type(object.oid()));
+                self.put_granted(Object::Acl(unowned.into())).await?;
             }
             _ => {}
         }
@@ -238,6 +254,7 @@ impl Definer<'_, '_> {
                         depended_on(&what, &format!("a privilege on {}", granted.title())).into()
                     );
                 }
+                self.access().dismiss_members_of(&role.name).await?;
                 for is_in_database in [false, true] {
                     self.access()
                         .drop_defaults(Audience { role: Some(role.oid), is_in_database })

@@ -1,4 +1,4 @@
-//! What can be said of an object without changing what it does: its comment, its name, its owner.
+//! What can be said of an object without changing what it does: its comment, its name, its schema.
 
 use std::sync::Arc;
 
@@ -70,6 +70,7 @@ impl Definer<'_, '_> {
                 column,
                 class: system::oid_of(class),
                 text: text.to_owned(),
+                author: self.executor.rights().role().map(|it| it.name.clone()),
             }))
         });
         match (comment, self.catalog().object(&ObjectKey::Comment(oid, column)).cloned()) {
@@ -77,72 +78,6 @@ impl Definer<'_, '_> {
             (None, Some(old)) => self.executor.work.remove_object(&old).await,
             (None, None) => Ok(()),
         }
-    }
-
-    /// Only what can be granted remembers its owner. A dump must bring back each of those, with what it may do.
-    pub(super) async fn set_owner(
-        &mut self,
-        kind: ObjectKind,
-        name: &ObjectName,
-        owner: &str,
-    ) -> Flow<()> {
-        let found = match (kind, self.catalog().relation(&name.name)) {
-            (ObjectKind::Table | ObjectKind::View, Ok(relation)) => Ok(relation.clone()),
-            _ => self.address(kind, name).map(|_| find_object(self.catalog(), kind, name))?,
-        };
-        // An index is found as its table.
-        let Some(mut object) =
-            found.ok().filter(|it| it.grants().is_some() && kind != ObjectKind::Index)
-        else {
-            return Ok(());
-        };
-        let role = self.new_owner(&object, owner)?;
-        match &object {
-            _ if role == object.owner() => return Ok(()),
-            Object::Table(table) => self.hand_over_sequences(table, role).await?,
-            Object::Sequence(sequence)
-                if let Some((table, _)) = &sequence.owner
-                    && self.catalog().table(table)?.grants.owner() != role =>
-            {
-                fail!(
-                    FEATURE_NOT_SUPPORTED,
-                    "cannot change owner of sequence \"{}\"",
-                    sequence.name
-                )
-            }
-            _ => {}
-        }
-        object.give_to(role);
-        self.executor.work.put_object(object).await
-    }
-
-    /// As in PostgreSQL, they go with their table. A dump relies on that.
-    async fn hand_over_sequences(&mut self, table: &Arc<Table>, role: Option<&str>) -> Flow<()> {
-        self.executor.await_access(table).await?;
-        for mut sequence in
-            self.sequences_of(&table.name, |_| true).into_iter().map(Object::Sequence)
-        {
-            sequence.give_to(role);
-            self.executor.work.put_object(sequence).await?;
-        }
-        Ok(())
-    }
-
-    /// Absent for the administrator. A name that nobody has must not lend it those rights by mistake.
-    fn new_owner<'n>(&self, object: &Object, name: &'n str) -> Flow<Option<&'n str>> {
-        if self.catalog().role(name).is_some() {
-            return Ok(Some(name));
-        }
-        let is_administrator = name == self.executor.engine.settings().administrator
-            || matches!(name, "postgres" | "current_user" | "current_role" | "session_user");
-        let lends = match object {
-            Object::Routine(routine) => routine.security_definer,
-            other => matches!(other, Object::View(_)),
-        };
-        if !is_administrator && (lends || object.owner().is_some()) {
-            conclave_plan::stop::fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
-        }
-        Ok(None)
     }
 
     /// As in PostgreSQL, a table takes its indexes and its sequences along.

@@ -8,13 +8,18 @@ mod database;
 mod domains;
 mod drop;
 mod extensions;
+mod grants;
+mod groups;
 mod labels;
 mod likeness;
 mod literals;
 mod meanings;
 mod names;
 mod objects;
+mod owners;
+mod permission;
 mod publication;
+mod quota;
 mod retention;
 mod retype;
 mod roles;
@@ -30,7 +35,9 @@ use conclave_plan::catalog::{Catalog, Object, beside};
 use conclave_plan::plan::{Body, Plan};
 use conclave_plan::protocol::{Outcome, Severity};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
-use conclave_syntax::ast::{LockMode, ObjectKind, Privilege, Statement, unqualified};
+use conclave_syntax::ast::{
+    AccessStatement, LockMode, ObjectKind, Privilege, Statement, unqualified,
+};
 use conclave_value::SqlError;
 
 use self::meanings::Fate;
@@ -93,7 +100,16 @@ impl Definer<'_, '_> {
         frame: &mut Frame,
     ) -> Flow<Outcome> {
         Box::pin(self.provide_for_temporary(statement)).await?;
-        names::resolve_names(self.catalog(), statement)?;
+        match statement {
+            // They name no object, and are part of many a payment.
+            Statement::Set { .. } | Statement::Notify { .. } | Statement::SetConstraints { .. } => {
+            }
+            _ => self.executor.without_impostors(
+                None,
+                |it| names::resolve_names(it, statement),
+                |_| &[],
+            )??,
+        }
         match statement {
             Statement::Lock { tables, mode, waits } => {
                 Box::pin(self.lock(tables, *mode, *waits)).await?;
@@ -113,7 +129,10 @@ impl Definer<'_, '_> {
                 return Ok(Outcome::of(if is_vacuum { "VACUUM" } else { "ANALYZE" }));
             }
             Statement::Reindex(name) => {
-                self.require_administrator()?;
+                match name {
+                    Some(name) => self.require_owner_of_relation(name)?,
+                    None => self.require_administrator()?,
+                }
                 if let Some(name) = name.as_ref().filter(|it| !self.catalog().is_name_taken(it)) {
                     fail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
                 }
@@ -144,18 +163,38 @@ impl Definer<'_, '_> {
                     .set_parameter(name, None, false)
                     .map(|()| Outcome::of("RESET"));
             }
-            Statement::Truncate { .. } | Statement::AlterRole { .. } => {}
-            _ => self.require_administrator()?,
+            _ => {}
         }
+        Box::pin(self.change(statement, plan, frame)).await
+    }
+
+    async fn change(
+        &mut self,
+        statement: &Statement,
+        plan: &Plan,
+        frame: &mut Frame,
+    ) -> Flow<Outcome> {
+        self.authorize_definition(statement)?;
         self.access().require_database_for(statement)?;
         self.begin_change(temporary::disturbs_nothing(statement))?;
-        if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
-            return Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await;
+        if self.executor.rights().are_limited() && self.is_throttled(statement) {
+            Box::pin(self.await_turn()).await?;
         }
         let before = self.executor.work.attempt.catalog.clone();
+        if let Statement::CreateTableAs { table, columns, has_data, .. } = statement {
+            let outcome =
+                Box::pin(self.create_table_as(table, columns, *has_data, plan, frame)).await?;
+            return self.charge_for_changes(&before).map(|()| outcome);
+        }
         let outcome = self.change_schema(statement).await?;
         self.outwait_writers(statement, &before);
-        Box::pin(self.keep_meanings(&before, Fate::Refuse)).await.map(|()| outcome)
+        Box::pin(self.keep_meanings(&before, Fate::Refuse)).await?;
+        // Its triggers may have changed the schema with rights of their own.
+        if !matches!(statement, Statement::Truncate { .. }) {
+            self.authorize_names(&before)?;
+            self.charge_for_changes(&before)?;
+        }
+        Ok(outcome)
     }
 
     /// In PostgreSQL these statements wait for their table's open writers, and most for its readers. So a migration may take it that no row with
@@ -188,7 +227,7 @@ impl Definer<'_, '_> {
         }
     }
 
-    /// Keeping writers out costs everybody a change of schema, so only an administrator may.
+    /// Keeping writers out costs everybody a change of schema, so only an owner may.
     async fn lock(&mut self, names: &[String], mode: LockMode, waits: bool) -> Flow<()> {
         use Privilege::{Delete, Insert, Select, Truncate, Update};
         let (mut tables, is_weak) = (Vec::new(), mode <= LockMode::RowExclusive);
@@ -211,8 +250,9 @@ impl Definer<'_, '_> {
             }
         }
         if !is_weak {
-            self.require_administrator()?;
+            tables.iter().try_for_each(|it| self.require_owner(&Object::Table(it.clone())))?;
             self.begin_change(false)?;
+            Box::pin(self.await_turn()).await?;
         }
         self.executor.locking().lock_tables(&tables, mode, waits).await
     }
@@ -295,8 +335,18 @@ impl Definer<'_, '_> {
             Statement::CreateTrigger(create) => {
                 self.create_trigger(create).await.map(|()| "CREATE TRIGGER")
             }
-            Statement::CreateSchema { name, if_not_exists } => {
-                self.types().create_schema(name, *if_not_exists).await.map(|()| "CREATE SCHEMA")
+            Statement::Access(statement) => Box::pin(self.change_access(statement)).await,
+            Statement::CreateSchema { name, owner, if_not_exists } => {
+                let owner = self.access().role_named(owner.as_deref().unwrap_or("current_user"))?;
+                self.require_membership(owner.as_deref())?;
+                let name = name
+                    .as_ref()
+                    .or(owner.as_ref())
+                    .unwrap_or(&self.executor.engine.settings().administrator);
+                self.types()
+                    .create_schema(name, owner.as_deref(), *if_not_exists)
+                    .await
+                    .map(|()| "CREATE SCHEMA")
             }
             Statement::RenameDatabase { from, to } => {
                 self.access().rename_database(from, to).await.map(|()| "ALTER DATABASE")
@@ -331,14 +381,33 @@ impl Definer<'_, '_> {
         }
     }
 
-    fn require_administrator(&self) -> Flow<()> {
-        if self.executor.rights().are_limited() {
-            fail!(
-                INSUFFICIENT_PRIVILEGE,
-                "permission denied: only an administrator may change the schema"
-            );
+    async fn change_access(&mut self, statement: &AccessStatement) -> Flow<&'static str> {
+        use AccessStatement::*;
+        let verb = |is_granted| if is_granted { "GRANT" } else { "REVOKE" };
+        match statement {
+            Membership { membership, is_granted } => {
+                self.access().change_membership(membership, *is_granted).await?;
+                Ok(if *is_granted { "GRANT ROLE" } else { "REVOKE ROLE" })
+            }
+            OnDatabases { names, grant, is_granted } => self
+                .access()
+                .grant_on_databases(names, grant, *is_granted)
+                .await
+                .map(|()| verb(*is_granted)),
+            Defaults { owners, schemas, grant, is_granted } => {
+                self.access().grant_by_default((owners, schemas), grant, *is_granted).await?;
+                Ok("ALTER DEFAULT PRIVILEGES")
+            }
+            SetDatabaseOwner { name, owner } => {
+                self.set_database_owner(name, owner).await.map(|()| "ALTER DATABASE")
+            }
+            ReassignOwned { roles, to } => {
+                self.reassign_owned(roles, to).await.map(|()| "REASSIGN OWNED")
+            }
+            DropOwned { roles, cascade } => {
+                self.drop_owned(roles, *cascade).await.map(|()| "DROP OWNED")
+            }
         }
-        Ok(())
     }
 
     /// Turns the error into a notice if the statement said `IF EXISTS` or `IF NOT EXISTS`.

@@ -7,7 +7,7 @@ use conclave_plan::catalog::*;
 use conclave_plan::routine::Source;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
-use conclave_syntax::ast::{Language, ParameterMode, Privilege};
+use conclave_syntax::ast::{Language, ParameterMode};
 use conclave_types::Level;
 use conclave_value::{Context, Type};
 
@@ -30,6 +30,12 @@ impl Definer<'_, '_> {
         owner: Option<(String, usize)>,
     ) -> Flow<()> {
         self.claim_name(name, false)?;
+        let grants = match owner.as_ref().and_then(|it| self.catalog().table(&it.0).ok()) {
+            Some(table) => {
+                self.new_grants_of(table.grants.owner(), Class::Sequence, Some(schema_name(name)))
+            }
+            None => self.new_grants(Class::Sequence, name),
+        };
         let mut sequence = Sequence {
             oid: NEW_OID,
             id: SequenceId(self.executor.random()),
@@ -44,7 +50,7 @@ impl Definer<'_, '_> {
             cache: 1,
             cycle: false,
             owner,
-            grants: Grants::default(),
+            grants,
         };
         self.apply_options(&mut sequence, options, true)?;
         let first = options.restart.flatten().unwrap_or(sequence.start);
@@ -106,17 +112,17 @@ impl Definer<'_, '_> {
         self.follow_owner_of_table(sequence)
     }
 
-    /// A column's sequence belongs to whoever has the table. One that is being created is the administrator's.
+    /// A column's sequence belongs to whoever has the table. One that is being created has the same creator.
     fn follow_owner_of_table(&self, sequence: &mut Sequence) -> Flow<()> {
         let table = sequence.owner.as_ref().and_then(|it| self.catalog().table(&it.0).ok());
-        let Some(role) = table.map(|it| it.grants.owner()) else { return Ok(()) };
-        if sequence.grants.owner().is_some_and(|own| Some(own) != role) {
+        let Some(table) = table else { return Ok(()) };
+        if sequence.grants.owner().is_some_and(|own| Some(own) != table.grants.owner()) {
             fail!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "sequence must have same owner as table it is linked to"
             );
         }
-        sequence.give_to(role);
+        sequence.grants.follow(&table.grants);
         Ok(())
     }
 
@@ -165,9 +171,10 @@ impl Definer<'_, '_> {
             }
             columns.push(ViewColumn { name, source: field.name, declared: field.declared });
         }
-        let (mut oid, mut grants) = (NEW_OID, Grants::default());
+        let (mut oid, mut grants) = (NEW_OID, self.new_grants(Class::Relation, name));
         match self.catalog().relation(name) {
-            Ok(Object::View(old)) if or_replace => {
+            Ok(object @ Object::View(old)) if or_replace => {
+                self.require_owner(object)?;
                 let is_kept = |(old, new): (&ViewColumn, &ViewColumn)| {
                     old.name == new.name && old.declared == new.declared
                 };
@@ -200,7 +207,7 @@ impl Definer<'_, '_> {
             routine.search_path =
                 Some(self.executor.work.attempt.configuration.search_path().to_owned());
         }
-        routine.grants.set(Grants::EVERYONE, Privilege::Execute, true);
+        routine.grants = self.new_grants(Class::Routine, &create.name);
         let (name, kind) = (&create.name, routine.kind());
         if !routine.is_procedure && routine.results().is_empty() {
             fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
@@ -226,6 +233,7 @@ impl Definer<'_, '_> {
                     old.kind()
                 );
             }
+            self.require_owner(&Object::Routine(old.clone()))?;
             if old.is_procedure != routine.is_procedure {
                 fail!(WRONG_OBJECT_TYPE, "cannot change routine kind: \"{name}\" is not a {kind}");
             }

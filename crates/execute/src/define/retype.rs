@@ -137,6 +137,7 @@ impl Definer<'_, '_> {
             values.push((at, value));
         }
         let (slot_count, uses) = binder.finish();
+        self.executor.authorize_all(&uses)?;
         let calls_routines = !uses.routines.is_empty() || !uses.tables.is_empty();
         Ok(Conversion {
             filler: Filler { values, slot_count, calls_routines },

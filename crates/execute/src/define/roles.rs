@@ -1,19 +1,15 @@
-//! Roles, their passwords, and what they are granted.
+//! Roles and their passwords.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
-use conclave_plan::catalog::{Grants, Object, Role};
-use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, error, fail, unsupported};
+use conclave_plan::catalog::{Grants, Object, Role, RoleDetails};
+use conclave_plan::stop::{Flow, fail, unsupported};
 use conclave_syntax::ast;
-use conclave_syntax::ast::{ObjectKind, Privilege};
-use conclave_value::{Result, SqlError};
+use conclave_value::{Result, Type, Value};
 use ring::{digest, hmac, pbkdf2};
 
-use super::drop::find_object;
-use super::types::contents_of;
 use super::{AccessDefiner, Definer};
 
 const SCRAM_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
@@ -24,7 +20,11 @@ const PASSWORD_BYTES_MAX: usize = 1024;
 
 impl AccessDefiner<'_, '_> {
     pub(super) async fn create_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
-        if matches!(name, Grants::EVERYONE | "none") || name.starts_with("pg_") {
+        if matches!(
+            name,
+            Grants::EVERYONE | "none" | "current_user" | "current_role" | "session_user"
+        ) || name.starts_with("pg_")
+        {
             fail!(RESERVED_NAME, "role name \"{name}\" is reserved");
         }
         if self.executor.catalog().role(name).is_some()
@@ -32,28 +32,38 @@ impl AccessDefiner<'_, '_> {
         {
             fail!(DUPLICATE_OBJECT, "role \"{name}\" already exists");
         }
-        self.put_role(
-            Role {
-                oid: conclave_plan::catalog::NEW_OID,
-                name: name.to_owned(),
-                can_log_in: false,
-                is_superuser: false,
-                can_replicate: false,
-                verifier: None,
-                connection_limit: None,
-            },
-            options,
-        )
-        .await
+        let is_recent = self.executor.work.transaction.level() >= conclave_types::Level::V0_6;
+        let details = RoleDetails { is_recent, ..RoleDetails::default() };
+        self.put_role(Role { name: name.to_owned(), details, ..Role::stranger() }, options).await?;
+        for membership in &options.memberships {
+            self.change_membership(membership, true).await?;
+        }
+        Ok(())
+    }
+
+    /// The role that a statement names. It is absent for the administrator.
+    pub(super) fn role_named(&self, written: &str) -> Flow<Option<String>> {
+        let administrator = &self.executor.engine.settings().administrator;
+        let name = match written {
+            "current_user" | "current_role" => {
+                return Ok(self.executor.acting_role().map(str::to_owned));
+            }
+            "session_user" if self.executor.identity()?.user.is_administrator => return Ok(None),
+            "session_user" => &self.executor.identity()?.user.name,
+            name => name,
+        };
+        match self.executor.catalog().role(name) {
+            Some(_) => Ok(Some(name.to_owned())),
+            None if name == administrator => Ok(None),
+            None => fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
+        }
     }
 
     pub(super) async fn alter_role(&mut self, name: &str, options: &ast::RoleOptions) -> Flow<()> {
         // Anyone may change their own password.
         if self.executor.rights().role().is_none_or(|own| own.name != name)
-            || options.login.is_some()
-            || options.superuser.is_some()
-            || options.replication.is_some()
-            || options.connection_limit.is_some()
+            || *options
+                != (ast::RoleOptions { password: options.password.clone(), ..Default::default() })
         {
             Definer::new(self.executor).require_administrator()?;
         }
@@ -63,7 +73,8 @@ impl AccessDefiner<'_, '_> {
         let Some(role) = self.executor.catalog().role(name) else {
             fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
         };
-        self.put_role(Role::clone(role), options).await
+        self.put_role(Role::clone(role), options).await?;
+        if options.inherit.is_some() { self.follow_groups_of(name).await } else { Ok(()) }
     }
 
     async fn put_role(&mut self, mut role: Role, options: &ast::RoleOptions) -> Flow<()> {
@@ -71,6 +82,14 @@ impl AccessDefiner<'_, '_> {
         role.is_superuser = options.superuser.unwrap_or(role.is_superuser);
         role.can_replicate = options.replication.unwrap_or(role.can_replicate);
         role.connection_limit = options.connection_limit.unwrap_or(role.connection_limit);
+        role.details.inherits_nothing =
+            options.inherit.map_or(role.details.inherits_nothing, |it| !it);
+        if let Some(text) = &options.valid_until
+            && let Value::TimestampTz(until) =
+                Value::from_text(Type::TimestampTz, text, &self.executor.work.context)?
+        {
+            role.details.valid_until = Some(until);
+        }
         if let Some(password) = &options.password {
             let salt = [(); 2].map(|()| self.executor.engine.runtime().random().to_le_bytes());
             let password = password.as_deref().filter(|password| !password.is_empty());
@@ -80,105 +99,6 @@ impl AccessDefiner<'_, '_> {
             self.executor.note_copied(password.map_or(0, |_| HASHED_BYTES));
         }
         self.executor.work.put_object(Object::Role(Arc::new(role))).await
-    }
-
-    pub(super) async fn grant(&mut self, grant: &ast::Grant, is_granted: bool) -> Flow<()> {
-        let catalog = self.executor.work.attempt.catalog.clone();
-        if let Some(role) = grant
-            .roles
-            .iter()
-            .find(|role| *role != Grants::EVERYONE && catalog.role(role).is_none())
-        {
-            fail!(UNDEFINED_OBJECT, "role \"{role}\" does not exist");
-        }
-        let is_of_kind = |object: &&Object| match (grant.kind, object) {
-            (ObjectKind::Table, Object::Table(_) | Object::View(_)) => true,
-            (ObjectKind::Sequence, Object::Sequence(_))
-            | (ObjectKind::Routine, Object::Routine(_)) => true,
-            (ObjectKind::Function, Object::Routine(routine)) => !routine.is_procedure,
-            (ObjectKind::Procedure, Object::Routine(routine)) => routine.is_procedure,
-            _ => false,
-        };
-        let find = |wanted: &ast::ObjectName| match grant.kind {
-            ObjectKind::Table => catalog.relation(&wanted.name).cloned(),
-            kind => find_object(&catalog, kind, wanted),
-        };
-        let objects: Vec<_> = match &grant.objects {
-            // Every role may use `public`, and none may create in it.
-            Some(named)
-                if grant.kind == ObjectKind::Schema
-                    && named.iter().all(|it| it.name == conclave_plan::catalog::PUBLIC) =>
-            {
-                if !is_granted && grant.privileges.as_deref() != Some(&[Privilege::Create]) {
-                    unsupported!("revoking the use of the schema public");
-                }
-                Vec::new()
-            }
-            Some(named) => named.iter().map(find).collect::<Result<_>>()?,
-            None => {
-                let schema = grant.schema.as_deref().unwrap_or_default();
-                catalog.place(&ast::qualified(schema, ""))?;
-                contents_of(self.executor.catalog(), schema)
-                    .iter()
-                    .filter(is_of_kind)
-                    .cloned()
-                    .collect()
-            }
-        };
-        let owner = objects.first().and_then(Object::owner);
-        let owner =
-            owner.filter(|_| objects.iter().all(|it| it.owner() == owner)).map(str::to_owned);
-        for mut object in objects {
-            let possible = object.privileges();
-            for privilege in grant.privileges.as_deref().unwrap_or(possible) {
-                let (title, grants) =
-                    (object.title(), object.grants_mut().filter(|_| possible.contains(privilege)));
-                let Some(grants) = grants else {
-                    fail!(INVALID_GRANT_OPERATION, "invalid privilege type for {title}")
-                };
-                grant.roles.iter().for_each(|role| grants.set(role, *privilege, is_granted));
-            }
-            if let Object::Table(table) = &object {
-                self.executor.await_access(table).await?;
-            }
-            self.executor.work.put_object(object).await?;
-        }
-        if is_granted { self.admit_grant(grant, owner.as_deref()) } else { Ok(()) }
-    }
-
-    /// `CREATE`, `REFERENCES` and `TRIGGER` serve only to change the schema, which no ordinary role may do. A grant that
-    /// asks for them is refused, but for the forms in which a dump gives them along with the rest. `owner` is that of
-    /// all its objects, whose privileges a dump restates.
-    fn admit_grant(&mut self, grant: &ast::Grant, owner: Option<&str>) -> Flow<()> {
-        use Privilege::{Create, References, Trigger};
-        let catalog = self.executor.catalog();
-        let is_limited = |name: &&String| !catalog.role(name).is_some_and(|it| it.is_superuser);
-        let Some(role) =
-            grant.roles.iter().filter(is_limited).find(|it| Some(it.as_str()) != owner)
-        else {
-            return Ok(());
-        };
-        let is_idle = |it: &Privilege| matches!(it, Create | References | Trigger);
-        let all: &[Privilege] = if grant.kind == ObjectKind::Schema { &[Create] } else { &[] };
-        let Some(idle) = grant.privileges.as_deref().unwrap_or(all).iter().find(|it| is_idle(it))
-        else {
-            return Ok(());
-        };
-        let name = format!("{idle:?}").to_uppercase();
-        let reason = "Only administrators can change the schema.";
-        if grant
-            .privileges
-            .as_ref()
-            .is_some_and(|it| it.contains(&Create) || it.iter().all(is_idle))
-        {
-            let refusal = SqlError::unsupported(format_args!(
-                "granting {name} to a role that is no superuser"
-            ));
-            return Err(refusal.with_detail(reason).into());
-        }
-        let warning =
-            error!(PRIVILEGE_NOT_GRANTED, "role \"{role}\" cannot use the privilege {name}");
-        self.executor.notice(Severity::Warning, warning.with_detail(reason))
     }
 }
 

@@ -28,6 +28,7 @@ impl Definer<'_, '_> {
             fail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
         }
         let mut table = Table::new(create.name.clone(), create.on_commit.unwrap_or_default());
+        table.grants = self.new_grants(Class::Relation, &create.name);
         for position in 0..=create.columns.len() {
             for likeness in create.likenesses.iter().filter(|it| it.position == position) {
                 Box::pin(self.append_likeness(&mut table, likeness)).await?;

@@ -97,7 +97,8 @@ impl Definer<'_, '_> {
         }
         if created_name(statement).is_some_and(|name| schema_of(name) == Some(TEMPORARY)) {
             self.begin_change(disturbs_nothing(statement))?;
-            self.require_administrator()?;
+            self.require_on_database(conclave_syntax::ast::Privilege::Temporary)?;
+            self.await_turn().await?;
             self.create_temporary_schema().await?;
         }
         Ok(())
@@ -133,6 +134,7 @@ impl Definer<'_, '_> {
 
     pub async fn end_with_commit(&mut self, tables: Vec<Arc<Table>>) -> Flow<()> {
         self.executor.identity()?;
+        self.await_turn_to_empty(&tables).await?;
         let (dropped, emptied): (Vec<_>, _) =
             tables.into_iter().partition(|table| table.on_commit == OnCommit::Drop);
         self.drop_with_dependents(&Vec::from_iter(dropped.into_iter().map(Object::Table))).await?;

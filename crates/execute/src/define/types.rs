@@ -34,7 +34,11 @@ impl TypeDefiner<'_, '_> {
         }
         let (names, shape): (Vec<_>, _) = match definition {
             TypeDefinition::Domain(over, actions) => {
-                return self.create_domain(name, over, actions).await.map(|()| "CREATE DOMAIN");
+                self.create_domain(name, over, actions).await?;
+                return Definer::new(self.executor)
+                    .claim_type(name)
+                    .await
+                    .map(|()| "CREATE DOMAIN");
             }
             TypeDefinition::Enum(labels) => {
                 let ranked =
@@ -60,7 +64,8 @@ impl TypeDefiner<'_, '_> {
         if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
             unsupported!("a domain in a composite type");
         }
-        self.executor.work.put_object(Object::Type(defined)).await.map(|()| "CREATE TYPE")
+        self.executor.work.put_object(Object::Type(defined)).await?;
+        Definer::new(self.executor).claim_type(name).await.map(|()| "CREATE TYPE")
     }
 
     pub(super) async fn add_label(&mut self, add: &ast::AddLabel) -> Flow<()> {
@@ -235,7 +240,12 @@ impl TypeDefiner<'_, '_> {
     }
 
     /// `public` is never gone, so creating it is allowed while it is empty.
-    pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Flow<()> {
+    pub(super) async fn create_schema(
+        &mut self,
+        name: &str,
+        owner: Option<&str>,
+        if_not_exists: bool,
+    ) -> Flow<()> {
         if name.starts_with("pg_") || matches!(name, "information_schema" | "conclave") {
             fail!(RESERVED_NAME, "unacceptable schema name \"{name}\"");
         } else if name == PUBLIC && contents_of(self.executor.catalog(), name).is_empty() {
@@ -246,8 +256,8 @@ impl TypeDefiner<'_, '_> {
                 if_not_exists,
             );
         }
-        let schema =
-            Schema { oid: NEW_OID, name: name.to_owned(), grants: Grants::default(), host: None };
+        let grants = Definer::new(self.executor).new_grants_of(owner, Class::Schema, None);
+        let schema = Schema { oid: NEW_OID, name: name.to_owned(), grants, host: None };
         self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
     }
 }

@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{
-    Catalog, Need, Object, Rights, is_temporary, permission_denied, read_version, schema_name,
+    Basis, Catalog, Need, Object, Part, Rights, Routine, RoutineId, is_temporary,
+    permission_denied, read_version, schema_name,
 };
 use conclave_plan::plan::Uses;
-use conclave_plan::stop::{Flow, unsupported};
+use conclave_plan::stop::{Flow, fail, unsupported};
+use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
 use conclave_value::SqlError;
 
@@ -50,7 +52,23 @@ impl Executor<'_> {
     pub fn act_for_session(&mut self) -> Flow<()> {
         self.authority.present = None;
         self.act_for(Principal::Session);
+        self.require_membership_in(self.catalog())?;
         Ok(self.rights().require_existence(self.work.attempt.configuration.role.as_ref())?)
+    }
+
+    /// A hub cannot tell. But it takes no work from an origin that has missed a change of a role, and that sends none that fails this.
+    #[inline]
+    fn require_membership_in(&self, catalog: &Catalog) -> Flow<()> {
+        let login = self.origin.as_ref().and_then(|it| {
+            it.identity.startup.role.as_ref()?.oid.filter(|_| !it.identity.user.is_administrator)
+        });
+        if catalog.has_lapsed(login, self.work.attempt.configuration.role.as_ref()) {
+            fail!(
+                INSUFFICIENT_PRIVILEGE,
+                "the session's user is no longer a member of its current role"
+            );
+        }
+        Ok(())
     }
 
     /// Returns for whom it has acted so far.
@@ -79,6 +97,7 @@ impl Executor<'_> {
         let present = Box::pin(self.engine.current_catalog()).await?;
         self.rights_in(&present)
             .require_existence(self.work.attempt.configuration.role.as_ref())?;
+        self.require_membership_in(&present)?;
         self.authority.present = Some(present);
         Ok(())
     }
@@ -117,13 +136,81 @@ impl Executor<'_> {
         }
     }
 
+    /// The role that it acts for, unless that is the administrator.
+    pub(crate) fn acting_role(&self) -> Option<&str> {
+        match &self.authority.principal {
+            Principal::Owner(owner) => owner.as_deref(),
+            _ => self.work.attempt.configuration.role.as_ref().map(|it| &*it.name),
+        }
+    }
+
+    /// Whether the rights pass a `test` in the transaction's catalog, and also in the newest.
+    pub(crate) fn has_right(&self, test: impl Fn(Rights, &Catalog) -> bool) -> bool {
+        test(self.rights(), self.catalog())
+            && self.authority.present.as_ref().is_none_or(|it| test(self.rights_in(it), it))
+    }
+
+    /// The object as `catalog` has it. One that the transaction has made may share its identifier with another there.
+    pub(crate) fn counterpart<'o>(&self, object: &'o Object, catalog: &'o Catalog) -> &'o Object {
+        let base = self.work.bulk_transaction.as_ref().map(|it| &it.base);
+        let is_new = base.is_some_and(|it| it.owner_of(object.oid()).is_none());
+        catalog.owner_of(object.oid()).filter(|_| !is_new).unwrap_or(object)
+    }
+
+    /// Must precede code that was bound on this basis, since it may have an owner's rights.
+    #[inline]
+    pub(crate) fn refuse_impostors(
+        &self,
+        code: (Option<&Routine>, &Basis, &[RoutineId]),
+    ) -> Flow<()> {
+        match &self.authority.principal {
+            Principal::Owner(owner)
+                if code.1.may_have_impostors()
+                    && !self.engine.runtime().planted(Bug("DefinersTrustImpostors")) =>
+            {
+                Ok(self.catalog().refuse_impostors(code, owner.as_deref())?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same for what `bind` makes of the catalog, which calls these `callees`.
+    pub(crate) fn without_impostors<T>(
+        &self,
+        routine: Option<&Routine>,
+        bind: impl FnOnce(&Catalog) -> T,
+        callees: impl Fn(&T) -> &[RoutineId],
+    ) -> Flow<T> {
+        if !matches!(self.authority.principal, Principal::Owner(_)) {
+            return Ok(bind(self.catalog()));
+        }
+        let (bound, basis) = self.catalog().derive(bind);
+        self.refuse_impostors((routine, &basis, callees(&bound))).map(|()| bound)
+    }
+
     pub(crate) fn authorize(&self, object: &Object, privilege: Privilege) -> Flow<()> {
+        self.authorize_on(object, privilege, Part::Whole)
+    }
+
+    pub(crate) fn authorize_on(
+        &self,
+        object: &Object,
+        privilege: Privilege,
+        part: Part,
+    ) -> Flow<()> {
         let is_revoked = self.authority.present.as_ref().is_some_and(|present| {
-            let object = present.owner_of(object.oid()).unwrap_or(object);
-            !self.rights_in(present).cover(object, privilege)
+            !self.rights_in(present).cover(self.counterpart(object, present), privilege, part)
         });
-        if !is_revoked && self.rights().cover(object, privilege) {
-            return Ok(());
+        if !is_revoked && self.rights().cover(object, privilege, part) {
+            // It is found only as the statement runs.
+            return match (&self.authority.principal, object) {
+                (Principal::Owner(lender), Object::Sequence(it))
+                    if it.grants.owner_in_charge().is_some() =>
+                {
+                    Ok(self.catalog().refuse_impostor(object, (None, &[]), lender.as_deref())?)
+                }
+                _ => Ok(()),
+            };
         }
         if self.is_forwarded() {
             self.engine.runtime().probe("sql: a hub refused a role");
@@ -143,7 +230,7 @@ impl Executor<'_> {
     /// For an object that is named only while the statement runs.
     pub(crate) fn authorize_naming(&self, key: &str) -> Flow<()> {
         let need = self.rights().are_limited().then(|| self.catalog().usage_for(key)).flatten();
-        need.map_or(Ok(()), |(schema, privilege)| self.authorize(&schema, privilege))
+        need.map_or(Ok(()), |it| self.authorize(&it.object, it.privilege))
     }
 
     #[inline]
@@ -162,14 +249,14 @@ impl Executor<'_> {
             uses.rights
                 .needs
                 .iter()
-                .try_for_each(|(object, privilege)| self.authorize(object, *privilege))?;
+                .try_for_each(|it| self.authorize_on(&it.object, it.privilege, it.part))?;
         }
         let revoked = self.authority.present.as_ref().and_then(|present| {
-            let is_revoked = |(owner, (object, privilege)): &&(String, Need)| {
-                let object = present.owner_of(object.oid()).unwrap_or(object);
-                !present.rights_of_owner(Some(owner)).cover(object, *privilege)
+            let is_revoked = |(owner, need): &&(String, Need)| {
+                let object = self.counterpart(&need.object, present);
+                !present.rights_of_owner(Some(owner)).cover(object, need.privilege, need.part)
             };
-            uses.rights.lent.iter().find(is_revoked).map(|(_, (object, _))| object)
+            uses.rights.lent.iter().find(is_revoked).map(|(_, need)| &need.object)
         });
         let forbidden = uses.rights.forbidden.as_ref().or(revoked);
         forbidden.map_or(Ok(()), |object| Err(permission_denied(object).into()))

@@ -3,10 +3,12 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use conclave_plan::catalog::Catalog;
 use conclave_plan::configuration::{
     Configuration, Isolation, SessionFacts, is_for_superusers, is_set_by_hubs, is_shown_by_hubs,
     permission_denied_to_set,
 };
+use conclave_plan::protocol::User;
 use conclave_plan::stop::{Flow, fail};
 use conclave_value::{Result, Value, fuel};
 
@@ -59,6 +61,15 @@ impl Executor<'_> {
         }
     }
 
+    /// Whether the role that has logged in is a member of `group`, and has not ceased to be since the transaction's snapshot.
+    fn may_become(&self, group: &str) -> bool {
+        let identity =
+            self.origin.as_ref().map(|it| it.identity).filter(|it| !it.user.is_administrator);
+        let Some(login) = identity.and_then(|it| it.startup.role.as_ref()) else { return false };
+        let allows = |catalog: &Catalog| catalog.rights_of(Some(login)).may_become(Some(group));
+        self.work.has_read() && allows(self.catalog()) && allows(&self.engine.latest_catalog())
+    }
+
     /// `SET`, or `RESET` if there is no value.
     pub fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Flow<()> {
         let session = self.session_to_set((name, value), is_local)?;
@@ -70,11 +81,24 @@ impl Executor<'_> {
         fuel::note(self.work.attempt.configuration.memory_bytes());
         let catalog = self.work.has_read().then(|| self.work.attempt.catalog.clone());
         let startup = self.origin.as_ref().map(|it| &*it.identity.startup);
+        let is_group = name == "role" && value.is_some_and(|it| self.may_become(it));
         let changed = |before: &Configuration| -> Result<_> {
             let mut after = before.clone();
             match value {
+                Some(group) if is_group => after.set(
+                    name,
+                    group,
+                    &User { is_administrator: true, ..session.user.clone() },
+                )?,
                 Some(value) => after.set(name, value, &session.user)?,
                 None => after.reset(name, startup.expect("no hub resets"), &session.user)?,
+            }
+            // A role that has been a group is itself again.
+            if name == "role"
+                && !session.user.is_administrator
+                && value.is_none_or(|it| it == "none" || it == &*session.user.name)
+            {
+                after.role.clone_from(&startup.expect("no hub sets the role").role);
             }
             if let ("role", Some(catalog)) = (name, &catalog) {
                 after.find_role(catalog)?;

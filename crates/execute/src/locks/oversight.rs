@@ -76,6 +76,21 @@ impl Rests {
         self.add(role, now, span * (1 + REST_PER_TABLE_LOCK));
     }
 
+    /// Returns how long it lasts, which is no less than what is left `elsewhere`, and then makes it longer by `span`.
+    pub(crate) fn queue(
+        &self,
+        role: Oid,
+        now: Instant,
+        elsewhere: Duration,
+        span: Duration,
+    ) -> Duration {
+        let mut rests = self.0.lock();
+        let until = rests.entry(role).or_insert(now);
+        let start = (*until).max(now + elsewhere);
+        *until = start + span;
+        start - now
+    }
+
     fn add(&self, role: Oid, now: Instant, span: Duration) {
         let mut rests = self.0.lock();
         let until = rests.entry(role).or_insert(now);

@@ -17,6 +17,7 @@ use conclave_plan::catalog::{
 };
 use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
+use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 
 use super::oversight::{Oversight, Terms, Title};
@@ -409,6 +410,30 @@ impl Holding<'_, '_> {
         Ok(())
     }
 
+    /// Waits behind the role's rest and its earlier changes of schema, and keeps the next one waiting for `interval`.
+    /// That holds for all runs of the transaction, since the changes that it has waited for will end this one.
+    pub(crate) async fn queue_to_define(&mut self, interval: Duration) -> Flow<()> {
+        let (engine, work) = (self.executor.engine, &*self.executor.work);
+        let is_due = !work.history.has_queued_to_define
+            && !work.tape.has_table_locks()
+            && !engine.runtime().planted(Bug("OwnersNeverRest"));
+        let Some(role) = work.restricted_role().filter(|_| is_due) else { return Ok(()) };
+        self.executor.work.transaction.confirm_midway().await?;
+        let elsewhere = rest_of(engine, role).await;
+        let wait = engine.rests().queue(role, engine.runtime().now(), elsewhere, interval);
+        let has_let_go = !wait.is_zero() && self.sleep_without_untold_locks(wait).await?;
+        self.executor.work.history.has_queued_to_define = true;
+        if has_let_go { Err(Stop::Retry(RetryCause::YieldedLocks)) } else { Ok(()) }
+    }
+
+    /// Returns whether it had any.
+    async fn sleep_without_untold_locks(&mut self, span: Duration) -> Flow<bool> {
+        let Work { transaction, locks, history, .. } = &mut *self.executor.work;
+        let has_real_locks = transaction.notes().real > transaction.notes().told;
+        let has_let_go = history.is_replayable && locks.yield_untold(false) && has_real_locks;
+        self.executor.sleep(span).await.map(|()| has_let_go)
+    }
+
     /// Before a bulk transaction runs again, it keeps other bulk transactions from spoiling it once more. Otherwise a bulk transaction
     /// would soon have to keep all writers out, only to get past other bulk transaction.
     pub async fn keep_other_bulk_transactions_out(&mut self) -> Flow<()> {
@@ -519,13 +544,7 @@ impl Holding<'_, '_> {
                         Ok(())
                     };
                 }
-                left => {
-                    let Work { transaction, locks, history, .. } = &mut *self.executor.work;
-                    let has_real_locks = transaction.notes().real > transaction.notes().told;
-                    has_let_go |=
-                        history.is_replayable && locks.yield_untold(false) && has_real_locks;
-                    self.executor.sleep(left).await?
-                }
+                left => has_let_go |= self.sleep_without_untold_locks(left).await?,
             }
         }
     }

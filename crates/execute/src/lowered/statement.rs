@@ -131,7 +131,7 @@ impl<'e, 'a> Lowering<'e, 'a> {
         if let Principal::Session = self.executor.authority.principal {
             let needs = &mut self.code.lowered.needs;
             for need in &uses.rights.needs {
-                if !needs.iter().any(|it| it.0.oid() == need.0.oid() && it.1 == need.1) {
+                if !needs.iter().any(|it| it.is_same(need)) {
                     needs.push(need.clone());
                 }
             }

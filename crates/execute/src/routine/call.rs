@@ -151,6 +151,10 @@ impl Outside {
         executor.open_statements += usize::from(reads_tables);
         executor.runs_alone &= routine.is_procedure
             && !(routine.is_sql || routine.security_definer || routine.search_path.is_some());
+        if let Err(refusal) = refuse_impostors(executor, program) {
+            outside.restore(executor);
+            return Err(refusal);
+        }
         // It must not see what a volatile function that it calls has changed.
         if !routine.volatile
             && executor.as_of.is_none()
@@ -206,11 +210,18 @@ async fn enter(
 
 #[cold]
 fn compiled_for_path(executor: &Executor, source: &Arc<Source>) -> Flow<Arc<Program>> {
-    executor.interrupts().run(|| Arc::new(Program::by_path_of(executor.catalog(), source)))
+    let program = executor.interrupts().run(|| Program::by_path_of(executor.catalog(), source))?;
+    refuse_impostors(executor, &program).map(|()| Arc::new(program))
+}
+
+#[inline]
+pub(super) fn refuse_impostors(executor: &Executor, program: &Program) -> Flow<()> {
+    executor.refuse_impostors((Some(&program.source.routine), &program.basis, &program.callees))
 }
 
 pub(super) async fn run_block(executor: &mut Executor<'_>, source: &Arc<Source>) -> Flow<Outcome> {
     let program = executor.interrupts().run(|| Program::of_source(executor.catalog(), source))?;
+    refuse_impostors(executor, &program)?;
     let mut charge = Charge::default();
     charge.resize_for_role(
         program.memory_bytes + program.slot_count * size_of::<Value>(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::bind::{bind, bind_cursor};
+use conclave_plan::catalog::Catalog;
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, Expression, Moment, Plan};
 use conclave_plan::protocol::Field;
@@ -77,15 +78,19 @@ impl Interpreter<'_, '_> {
             Moment::of(&self.executor.work.context),
             Vec::from_iter(command.using.iter().map(Expression::base)),
         );
-        let bind = || match bind(self.executor.catalog(), statement, &types, Some(&now))? {
+        let bind = |catalog: &Catalog| match bind(catalog, statement, &types, Some(&now))? {
             Plan { body: Body::Query(_), ref uses, .. }
                 if uses.locks_rows && command.mode == DynamicMode::Open =>
             {
-                bind_cursor(self.executor.catalog(), statement, &types, Some(&now))
+                bind_cursor(catalog, statement, &types, Some(&now))
             }
             plan => Ok(plan),
         };
-        let plan = self.executor.interrupts().run(bind)??;
+        let plan = self.executor.without_impostors(
+            Some(&program.source.routine),
+            |catalog| self.executor.interrupts().run(|| bind(catalog)),
+            |it| if let Ok(Ok(plan)) = it { &plan.uses.routines } else { &[] },
+        )???;
         plan.pay(self.executor.engine)?;
         if plan.writes() && !program.is_volatile() {
             fail!(FEATURE_NOT_SUPPORTED, "changes are not allowed in a non-volatile function");

@@ -77,6 +77,7 @@ pub(super) fn recompile(
     let compile = || Program::for_records(executor.catalog(), source, findings);
     let program = executor.interrupts().run(compile)?;
     executor.check_interrupts()?;
+    super::call::refuse_impostors(executor, &program)?;
     let mut pairs = borrowed_types.iter().zip(&program.borrowed_types);
     if pairs.any(|((declared_at, before), (_, after))| {
         *declared_at < position && !(before == after && before.base.is_same_version(after.base))

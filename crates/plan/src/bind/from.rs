@@ -251,9 +251,9 @@ impl Binder<'_> {
         if !self.is_in_view {
             catalog.require_own(&key)?;
         }
-        self.need(object.clone(), Privilege::Select);
+        self.need_on_some(object.clone(), Privilege::Select);
         if locking.is_some() {
-            self.need(object.clone(), Privilege::Update);
+            self.need_on_some(object.clone(), Privilege::Update);
             self.uses.locks_rows = true;
         }
         match object {
@@ -292,6 +292,7 @@ impl Binder<'_> {
     pub(super) fn scan(&mut self, table: &Arc<Table>, alias: &str) -> (Scan, Names) {
         let base = self.allocate(table.width()).start;
         self.uses.tables.push(table.clone());
+        self.guard_row(table, base);
         (Scan::new(table.clone(), base), Names::of_table(table, alias, base))
     }
 

@@ -15,6 +15,7 @@ mod grouping_sets;
 mod inline;
 mod locks;
 mod modify;
+mod needs;
 mod oids;
 mod operands;
 mod overloads;
@@ -31,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_syntax::ast::{CopyDirection, Privilege, Statement};
+use conclave_syntax::ast::{CopyDirection, Statement};
 use conclave_syntax::{Referent, ast};
 use conclave_types::HashSet;
 use conclave_value::fuel::Ration;
@@ -112,6 +113,10 @@ pub struct Binder<'a> {
     inserted: Option<xmax::Inserted>,
     /// That of the innermost view, unless it is the administrator.
     view_owner: Option<String>,
+    /// Stored text has named a relation.
+    has_lent_rights: bool,
+    /// The rows of those tables that have privileges on columns.
+    guarded_rows: Vec<needs::GuardedRow>,
     stored: StoredText,
     /// See `Template::read_at`.
     read_at: Option<&'a Moment>,
@@ -215,6 +220,10 @@ pub fn bind_stored_view(catalog: &Catalog, view: &View, context: &Context) -> Re
 pub fn admit_default(catalog: &Catalog, text: &str, base: Type, context: &Context) -> Result<()> {
     let mut binder = Binder::new(catalog, Vec::new());
     binder.stored_expression(text, base)?;
+    // It would read with the administrator's rights.
+    if binder.has_lent_rights {
+        unsupported!("a subquery in a DEFAULT expression");
+    }
     binder.require_lasting(context)?;
     require_plain_default(catalog, text, base)
 }
@@ -292,6 +301,8 @@ impl<'a> Binder<'a> {
             is_for_new_view: false,
             inserted: None,
             view_owner: None,
+            has_lent_rights: false,
+            guarded_rows: Vec::new(),
             stored: StoredText::default(),
             read_at: None,
             trace: None,
@@ -617,24 +628,6 @@ impl<'a> Binder<'a> {
             fail!(STATEMENT_TOO_COMPLEX, "the statement has more than {RELATIONS_MAX} parts");
         }
         Ok(())
-    }
-
-    /// Stored text reads with its owner's rights, but calls routines with its user's.
-    fn need(&mut self, object: Object, privilege: Privilege) {
-        if !self.is_in_view {
-            self.uses.rights.needs.extend(self.catalog.usage_for(object.name()));
-        }
-        if !self.is_in_view || privilege == Privilege::Execute {
-            self.uses.rights.needs.push((object, privilege));
-        } else if !self
-            .catalog
-            .rights_of_owner(self.view_owner.as_deref())
-            .cover(&object, privilege)
-        {
-            self.uses.rights.forbidden.get_or_insert(object);
-        } else if let Some(owner) = &self.view_owner {
-            self.uses.rights.lent.push((owner.clone(), (object, privilege)));
-        }
     }
 }
 

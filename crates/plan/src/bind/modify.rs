@@ -70,14 +70,14 @@ impl Binder<'_> {
         }
         let table = self.catalog.table(name)?;
         self.catalog.require_own(name)?;
-        self.need(Object::Table(table.clone()), privilege);
+        self.need_on_some(Object::Table(table.clone()), privilege);
         Ok(table.clone())
     }
 
     /// Whoever reads the target's columns, from `first_reference` on, must be allowed to.
     fn note_reads(&mut self, table: &Arc<Table>, first_reference: usize, slots: Range<Slot>) {
         if self.references[first_reference..].iter().any(|slot| slots.contains(slot)) {
-            self.need(Object::Table(table.clone()), Privilege::Select);
+            self.need_on_some(Object::Table(table.clone()), Privilege::Select);
         }
     }
 
@@ -146,7 +146,11 @@ impl Binder<'_> {
             None => (Node::Once, Vec::new()),
             Some(query) => self.insert_source(insert, query, &table, &columns)?,
         };
+        let given = columns.iter().copied().take(source.1.len());
+        self.need_on_columns(&table, Privilege::Insert, given);
         let mut modify = self.insertion(table.clone(), &columns, source)?;
+        self.guard_row(&table, modify.old);
+        self.guard_row(&table, modify.new);
         if insert.source.as_ref().is_some_and(|query| bare_rows(query).is_none())
             && (self.uses.minds_own_order() || self.uses.draws_twice())
         {
@@ -274,6 +278,7 @@ impl Binder<'_> {
         if positions.len() < count && !names.is_empty() {
             fail!(INVALID_COLUMN_REFERENCE, "generated columns cannot be used in COPY");
         }
+        self.need_on_columns(&table, Privilege::Insert, positions.iter().copied());
         let column = |&at: &usize| {
             (table.columns[at].name.clone(), self.catalog.underlying(table.columns[at].declared))
         };
@@ -308,12 +313,22 @@ impl Binder<'_> {
             self.refuse_variables_in(&clause.target, Names::of_table(table, alias, old))?;
         }
         if clause.target != ast::ConflictTarget::Any {
-            self.need(Object::Table(table.clone()), Privilege::Select);
+            self.need_on_some(Object::Table(table.clone()), Privilege::Select);
+            for &path in &arbiters {
+                let reads = |at: &usize| {
+                    table.index(path).map_or(table.key.contains(at), |it| it.reads(*at))
+                };
+                self.need_on_columns(
+                    table,
+                    Privilege::Select,
+                    (0..table.columns.len()).filter(reads),
+                );
+            }
         }
         let ConflictAction::Update { assignments, filter } = &clause.action else {
             return Ok(OnConflict { arbiters, assignments: None, filter: None });
         };
-        self.need(Object::Table(table.clone()), Privilege::Update);
+        self.need_on_some(Object::Table(table.clone()), Privilege::Update);
         let mut names = Names::of_table(table, alias, old);
         names.add(Names::of_table(table, "excluded", new))?;
         self.within(Scope::new(names), "ON CONFLICT", |binder| {
@@ -327,7 +342,7 @@ impl Binder<'_> {
     fn assignments(
         &mut self,
         list: &[ast::Assignment],
-        table: &Table,
+        table: &Arc<Table>,
         old: Slot,
     ) -> Result<Vec<(usize, Expression)>> {
         let mut bound: Vec<(usize, Expression)> = Vec::new();
@@ -335,6 +350,7 @@ impl Binder<'_> {
             list.iter().map(|it| self.given(&it.value)).collect::<Result<_>>()?;
         for (at, ast::Assignment { column: name, field, .. }) in list.iter().enumerate() {
             let (position, value) = (table.column(name)?, given[at].take());
+            self.need_on_columns(table, Privilege::Update, [position]);
             if let Some(field) = field
                 && list[..at]
                     .iter()
@@ -431,6 +447,7 @@ impl Binder<'_> {
         let old = scan.row();
         let new =
             if change.assignments.is_some() { self.allocate(table.width()) } else { old.clone() };
+        self.guard_row(&table, new.start);
 
         let (others, other_names) = self.relations(change.from, None)?;
         let mut names_after = Names::of_table(&table, alias, new.start);

@@ -262,6 +262,7 @@ impl Binder<'_> {
         let length = Expression::constant(Value::Int(key.len() as i64), Type::Int4);
         let slots = Vec::from_iter(key.iter().copied().chain(columns.iter().map(|it| it.slot)));
         self.references.extend(&slots);
+        slots.iter().for_each(|&slot| self.need_to_read(slot));
         let row = slots.into_iter().map(|slot| Expression::slot(slot, Type::Void));
         let key = [length].into_iter().chain(row).collect();
         Some(

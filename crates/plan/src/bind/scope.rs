@@ -293,6 +293,7 @@ impl Binder<'_> {
 
     pub(super) fn read(&mut self, name: &Name) -> Expression {
         self.trace_read(name);
+        self.need_to_read(name.slot);
         self.references.push(name.slot);
         name.expression()
     }

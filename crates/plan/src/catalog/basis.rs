@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 
 use super::versions::{Topic, Topics};
-use super::{Absence, Catalog, Contents, Named, SearchPath, schemas_of};
+use super::{Absence, Catalog, Contents, Named, Object, SearchPath, schemas_of};
 
 /// The lookups that something was made from, with their answers.
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub struct Basis {
     /// The relations that were missed, which each use misses again.
     pub(super) absences: BTreeSet<Absence>,
     pub(super) topics: Topics,
+    /// What was found that a role may have made (`impostors`).
+    pub(super) of_roles: Vec<Object>,
     /// There was no lookup but by name.
     is_complete: bool,
     /// Absent if it has a search path of its own, to which only `temporary_schema` is added.
@@ -108,7 +110,8 @@ impl Catalog {
         }));
         let watched = Self { witness, ..self.with_path(self.path.clone()) };
         let made = make(&watched);
-        let basis = watched.witness.expect("it was given one").into_inner();
+        let mut basis = watched.witness.expect("it was given one").into_inner();
+        basis.of_roles = basis.names.values().flatten().flat_map(|it| it.of_roles()).collect();
         basis.note_holding_in(self);
         (made, basis)
     }
@@ -160,7 +163,7 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::catalog::{Grants, Object, View};
+    use crate::catalog::{Grants, View};
 
     fn with_view(catalog: &Catalog, name: &str) -> Catalog {
         let (name, text, grants) = (name.to_owned(), "SELECT".to_owned(), Grants::default());

@@ -58,6 +58,7 @@ impl Catalog {
         let all = catalog.contents.objects.clone();
         let is_shared = |it: &&Object| {
             matches!(it, Object::Role(_) | Object::Database(_) | Object::Defaults(_))
+                || it.key() == ObjectKey::Acl(super::Securable::Database)
         };
         catalog.is_private = true;
         let mut contents = Contents { last_oid: self.contents.last_oid, ..Contents::default() };

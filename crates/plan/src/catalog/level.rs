@@ -36,6 +36,13 @@ impl Catalog {
             Object::Table(table) if table.indexes.iter().any(|it| it.has_equal_nulls) => {
                 return refuse("NULLS NOT DISTINCT");
             }
+            Object::Table(table) if table.grants.has_columns() => {
+                return refuse("a privilege on a column");
+            }
+            Object::Role(role) if role.details != Default::default() => {
+                return refuse("a membership, NOINHERIT or VALID UNTIL");
+            }
+            Object::Acl(acl) => return refuse(&format!("privileges for {}", acl.on.title())),
             // The previous release refuses each login that has a default which it does not know.
             Object::Defaults(it)
                 if it.settings.iter().any(|it| it.0.eq_ignore_ascii_case("defer_inserts")) =>

@@ -8,7 +8,7 @@ use conclave_types::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Topic};
+use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Securable, Topic};
 
 /// A bulk transaction that has lost its identifiers leaves others so many times as many as they took meanwhile,
 /// within these limits. Those that they do not take are never given.
@@ -22,6 +22,7 @@ const OIDS_PER_CHANGE: Oid = 2 * OID_STRIDE;
 pub(super) struct Lookups {
     names: BTreeSet<String>,
     roles: BTreeSet<String>,
+    acls: BTreeSet<Securable>,
     /// The names whose dependents it has asked for.
     used: BTreeSet<String>,
     /// The identifiers whose comments it has asked for.
@@ -71,6 +72,10 @@ impl Catalog {
         self.lookups.iter().for_each(|it| _ = it.lock().roles.insert(name.to_owned()));
     }
 
+    pub(super) fn note_acl(&self, on: Securable) {
+        self.lookups.iter().for_each(|it| _ = it.lock().acls.insert(on));
+    }
+
     pub(super) fn note_dependents(&self, name: &str) {
         self.lookups.iter().for_each(|it| _ = it.lock().used.insert(name.to_owned()));
     }
@@ -83,6 +88,7 @@ impl Catalog {
         match object {
             _ if self.lookups.is_none() => {}
             Object::Role(role) => self.note_role(&role.name),
+            Object::Acl(acl) => self.note_acl(acl.on),
             Object::Routine(routine) => self.note_name(&routine.name),
             Object::Comment(comment) => self.note_comments(comment.oid),
             Object::TableLock(_) | Object::Announcement(_) => {}
@@ -156,7 +162,9 @@ impl Catalog {
             |catalog: &Self, name| Vec::from_iter(catalog.dependents(name).map(Object::address));
         let comments =
             |catalog: &Self, oid| Vec::from_iter(catalog.comments_on(oid).map(Object::address));
+        let acl = |catalog: &Self, on| catalog.contents.objects.get(&ObjectKey::Acl(on))?.address();
         lookups.names.iter().all(has_name)
+            && lookups.acls.iter().all(|&on| acl(base, on) == acl(later, on))
             && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
             && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))
             && lookups.roles.iter().all(has_role)
@@ -197,6 +205,7 @@ impl Object {
             Self::Defaults(it) => Arc::as_ptr(it).addr(),
             Self::Publication(it) => Arc::as_ptr(it).addr(),
             Self::Extension(it) => Arc::as_ptr(it).addr(),
+            Self::Acl(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
             Self::TableLock(_) | Self::Announcement(_) => return None,
         })

@@ -8,7 +8,9 @@ mod basis;
 mod database;
 mod domain;
 mod extension;
+mod grants;
 mod identity;
+mod impostors;
 mod index;
 mod level;
 mod lookups;
@@ -17,6 +19,7 @@ mod objects;
 mod publication;
 mod retention;
 mod rights;
+mod role;
 mod store;
 mod table;
 mod table_locks;
@@ -35,6 +38,7 @@ use conclave_value::Result;
 pub use database::{Audience, Defaults, MAINTENANCE_DATABASE};
 pub use domain::Domain;
 pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL, STATEMENT_STATISTICS};
+pub use grants::{Acl, Class, Grants, Securable};
 pub use identity::Edit;
 pub use index::Index;
 pub use lookups::Change;
@@ -44,7 +48,8 @@ use parking_lot::Mutex;
 pub use publication::{Publication, Publishing};
 pub use retention::{Retention, age_of_value};
 pub(crate) use rights::schemas_of;
-pub use rights::{Need, Rights, RoleId, permission_denied};
+pub use rights::{Need, Part, Rights, RoleId, permission_denied};
+pub use role::{Role, RoleDetails};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{
     VERSION_KEY, decode_version, feed_hold_with_key, object_key, read_table_lock, read_version,
@@ -104,6 +109,7 @@ struct Contents {
     routines: HashMap<RoutineId, Arc<Compiled>>,
     sequences: HashMap<SequenceId, Arc<Sequence>>,
     roles: HashMap<String, Arc<Role>>,
+    bytes_by_role: HashMap<String, usize>,
     table_locks: HashMap<TableLockTarget, TableLock>,
     horizons: conclave_transaction::Horizons,
     announcements: HashMap<u64, Arc<Announcement>>,
@@ -129,6 +135,10 @@ struct Named {
 }
 
 impl Named {
+    fn objects(&self) -> impl Iterator<Item = Object> {
+        self.relation.iter().cloned().chain(self.overloads.iter().cloned().map(Object::Routine))
+    }
+
     /// Tables, views, sequences and indexes share one set of names.
     fn is_taken(&self) -> bool {
         self.relation.is_some() || self.indexed.is_some()
@@ -196,6 +206,7 @@ impl Contents {
 
     /// The lists are kept sorted, so that all instances agree however they came by their catalogs.
     fn enter(&mut self, object: &Object) {
+        self.account_for(object, true);
         for used in object.used_names() {
             self.dependents.insert_mut((used, object.key()));
         }
@@ -252,6 +263,7 @@ impl Contents {
 
     /// What a rename has already given to another object is left alone.
     fn withdraw(&mut self, object: &Object) {
+        self.account_for(object, false);
         for used in object.used_names() {
             self.dependents.remove_mut(&(used, object.key()));
         }
@@ -362,6 +374,12 @@ impl Catalog {
         changed
     }
 
+    /// The relations, types and routines that it has otherwise than `earlier`, from which it was made, and their namesakes.
+    pub fn objects_changed_since(&self, earlier: &Self) -> Vec<Object> {
+        let names = std::collections::BTreeSet::from_iter(self.names_changed_since(earlier));
+        names.into_iter().filter_map(|it| self.named(it)).flat_map(Named::objects).collect()
+    }
+
     /// Those of the relations, types and routines that were changed to make this catalog of `earlier`.
     pub fn names_changed_since(&self, earlier: &Self) -> impl Iterator<Item = &str> + use<'_> {
         let count = self.changed_names.len().saturating_sub(earlier.changed_names.len());
@@ -402,6 +420,10 @@ impl Catalog {
         let contents = match key {
             ObjectKey::Relation(name) => self.part(|| Topic::name(name)),
             ObjectKey::Role(name) => self.part(|| Topic::role(name)),
+            &ObjectKey::Acl(on) => {
+                self.note_acl(on);
+                self.part(|| Topic::acl(on))
+            }
             _ => self.whole(),
         };
         contents.objects.get(key).inspect(|it| self.note_object(it))

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use conclave_syntax::ast;
-use conclave_syntax::ast::Privilege;
 use conclave_transaction::TreeId;
 use conclave_types::{Member, number_type};
 use conclave_value::{DeclaredType, Modifier, Shape, Type, UserType};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Announcement, Audience, Column, Defaults, Domain, Table, TableLock, TableLockTarget, names_in,
+    Acl, Announcement, Audience, Class, Column, Defaults, Domain, Grants, Role, Securable, Table,
+    TableLock, TableLockTarget, names_in,
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub enum Object {
     Defaults(Arc<Defaults>),
     Publication(Arc<super::Publication>),
     Extension(Arc<super::CreatedExtension>),
+    Acl(Arc<Acl>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ pub enum ObjectKey {
     Defaults(Audience),
     Publication(String),
     Extension(String),
+    Acl(Securable),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -82,6 +84,9 @@ pub struct Comment {
     /// The system table that lists the object.
     pub class: Oid,
     pub text: String,
+    /// The role against whose quota it counts. It is stored after all the rest (`store`).
+    #[serde(skip)]
+    pub author: Option<String>,
 }
 
 impl ObjectKey {
@@ -109,6 +114,7 @@ impl Object {
             Self::Defaults(defaults) => ObjectKey::Defaults(defaults.audience),
             Self::Publication(it) => ObjectKey::Publication(it.name.clone()),
             Self::Extension(it) => ObjectKey::Extension(it.name.clone()),
+            Self::Acl(acl) => ObjectKey::Acl(acl.on),
         }
     }
 
@@ -125,7 +131,11 @@ impl Object {
             Self::Database(name) => name,
             Self::Publication(it) => &it.name,
             Self::Extension(it) => &it.name,
-            Self::TableLock(_) | Self::Announcement(_) | Self::Comment(_) | Self::Defaults(_) => "",
+            Self::TableLock(_)
+            | Self::Announcement(_)
+            | Self::Comment(_)
+            | Self::Defaults(_)
+            | Self::Acl(_) => "",
         }
     }
 
@@ -147,6 +157,17 @@ impl Object {
         if let Self::Table(table) = self {
             names.extend(table.columns.iter().filter_map(Column::sequence).map(str::to_owned));
         }
+        names.extend(self.clone().texts_mut().into_iter().flat_map(|text| names_in(text)));
+        names
+    }
+
+    /// The keys that its definer has written, as opposed to those that a view reaches through other views.
+    pub fn written_names(&self) -> std::collections::BTreeSet<String> {
+        let aggregate = if let Self::Routine(it) = self { it.aggregate.as_ref() } else { None };
+        let functions = aggregate.into_iter().flat_map(|it| it.finish.iter().chain([&it.step]));
+        let types = self.types().into_iter().filter_map(Type::user).map(|it| it.name.clone());
+        let mut names = std::collections::BTreeSet::from_iter(functions.cloned());
+        names.extend(types.filter(|_| !matches!(self, Self::View(_))));
         names.extend(self.clone().texts_mut().into_iter().flat_map(|text| names_in(text)));
         names
     }
@@ -279,6 +300,7 @@ impl Object {
             Self::Domain(domain) => domain.oid,
             Self::Schema(schema) => schema.oid,
             Self::Publication(it) => it.oid,
+            Self::Acl(acl) => acl.oid,
             Self::Type(base) => base.oid() - 1,
             Self::TableLock(_)
             | Self::Announcement(_)
@@ -317,6 +339,7 @@ impl Object {
             Self::Role(role) => &mut Arc::make_mut(role).oid,
             Self::Schema(schema) => &mut Arc::make_mut(schema).oid,
             Self::Publication(it) => &mut Arc::make_mut(it).oid,
+            Self::Acl(acl) => &mut Arc::make_mut(acl).oid,
             Self::Type(_)
             | Self::TableLock(_)
             | Self::Announcement(_)
@@ -343,6 +366,7 @@ impl Object {
             Self::Publication(it) => format!("publication {}", it.name),
             Self::Extension(it) => format!("extension {}", it.name),
             Self::Comment(_) => "a comment".to_owned(),
+            Self::Acl(acl) => acl.on.title().to_owned(),
             Self::Database(name) => format!("database {name}"),
             Self::Defaults(_) => "the defaults of settings".to_owned(),
         }
@@ -355,18 +379,19 @@ impl Object {
             Self::Sequence(sequence) => Some(&sequence.grants),
             Self::Routine(routine) => Some(&routine.grants),
             Self::Schema(schema) => Some(&schema.grants),
+            Self::Acl(acl) => Some(&acl.grants),
             _ => None,
         }
     }
 
-    /// Those that can be granted on it.
-    pub fn privileges(&self) -> &'static [Privilege] {
-        use Privilege::*;
+    /// Which privileges can be granted on it.
+    pub fn class(&self) -> Class {
         match self {
-            Self::Routine(_) => &[Execute],
-            Self::Sequence(_) => Sequence::PRIVILEGES,
-            Self::Schema(_) => &[Usage, Create],
-            _ => &[Select, Insert, Update, Delete, Truncate, References, Trigger],
+            Self::Routine(_) => Class::Routine,
+            Self::Sequence(_) => Class::Sequence,
+            Self::Schema(_) => Class::Schema,
+            Self::Acl(acl) => acl.on.class(),
+            _ => Class::Relation,
         }
     }
 
@@ -376,8 +401,8 @@ impl Object {
     }
 
     pub fn give_to(&mut self, role: Option<&str>) {
-        let possible = self.privileges();
-        self.grants_mut().expect("it can be granted").hand_over(role, possible);
+        let class = self.class();
+        self.grants_mut().expect("it can be granted").hand_over(role, class);
     }
 
     pub fn grants_mut(&mut self) -> Option<&mut Grants> {
@@ -387,85 +412,9 @@ impl Object {
             Self::Sequence(sequence) => Some(&mut Arc::make_mut(sequence).grants),
             Self::Routine(routine) => Some(&mut Arc::make_mut(routine).grants),
             Self::Schema(schema) => Some(&mut Arc::make_mut(schema).grants),
+            Self::Acl(acl) => Some(&mut Arc::make_mut(acl).grants),
             _ => None,
         }
-    }
-}
-
-/// What each role may do with an object. Administrators own everything, and need no grant.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Grants(BTreeMap<String, u16>);
-
-impl Grants {
-    pub const EVERYONE: &str = "public";
-    /// Marks the role that the object has been given to. A view, a `SECURITY DEFINER` routine and a cascade
-    /// into a table run with its rights. Older catalogs have only one of the two bits.
-    const OWNER: u16 = 0b11 << 14;
-
-    fn bit(privilege: Privilege) -> u16 {
-        match privilege {
-            Privilege::Select => 1,
-            Privilege::Insert => 1 << 1,
-            Privilege::Update => 1 << 2,
-            Privilege::Delete => 1 << 3,
-            Privilege::Truncate => 1 << 4,
-            Privilege::References => 1 << 5,
-            Privilege::Usage => 1 << 6,
-            Privilege::Execute => 1 << 7,
-            Privilege::Trigger => 1 << 8,
-            Privilege::Create => 1 << 9,
-        }
-    }
-
-    pub fn allow(&self, role: &str, privilege: Privilege) -> bool {
-        let has = |role| self.0.get(role).is_some_and(|bits| bits & Self::bit(privilege) != 0);
-        has(role) || has(Self::EVERYONE)
-    }
-
-    /// Each role that has been granted something, with whether it has each of `privileges`.
-    pub fn list<'a>(
-        &'a self,
-        privileges: &'a [Privilege],
-    ) -> impl Iterator<Item = (&'a str, impl Iterator<Item = bool>)> {
-        self.0.iter().map(move |(role, bits)| {
-            (&**role, privileges.iter().map(move |it| bits & Self::bit(*it) != 0))
-        })
-    }
-
-    /// Absent for the administrator.
-    pub fn owner(&self) -> Option<&str> {
-        self.0.iter().find(|(_, bits)| **bits & Self::OWNER != 0).map(|(role, _)| &**role)
-    }
-
-    /// As in PostgreSQL, the role gets just what the last owner had, who keeps nothing. The administrator
-    /// has all that is `possible`.
-    fn hand_over(&mut self, role: Option<&str>, possible: &[Privilege]) {
-        let all = possible.iter().fold(0, |all, it| all | Self::bit(*it));
-        let last = self.0.extract_if(.., |_, bits| *bits & Self::OWNER != 0).last();
-        if let Some(role) = role {
-            *self.0.entry(role.to_owned()).or_default() |=
-                Self::OWNER | last.map_or(all, |it| it.1);
-        }
-    }
-
-    /// Those of a column's sequence, as the catalog shows them. In an older catalog it did not go to its
-    /// table's owner, and PostgreSQL restores no such pair. Each role still shows just the privileges that it has.
-    pub fn under(&self, owner_of_table: Option<&str>) -> Self {
-        let mut shown = self.clone();
-        if let (None, Some(role)) = (self.owner(), owner_of_table) {
-            *shown.0.entry(role.to_owned()).or_default() |= Self::OWNER;
-        }
-        shown
-    }
-
-    pub fn mention(&self, role: &str) -> bool {
-        self.0.contains_key(role)
-    }
-
-    pub fn set(&mut self, role: &str, privilege: Privilege, granted: bool) {
-        let bits = self.0.entry(role.to_owned()).or_default();
-        *bits = if granted { *bits | Self::bit(privilege) } else { *bits & !Self::bit(privilege) };
-        self.0.retain(|_, bits| *bits != 0);
     }
 }
 
@@ -519,11 +468,6 @@ impl Sequence {
     /// Those that a query of it gives.
     pub(crate) const COLUMNS: [(&str, Type); 3] =
         [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
-    const PRIVILEGES: &[Privilege] = &[Privilege::Usage, Privilege::Select, Privilege::Update];
-
-    pub fn give_to(&mut self, role: Option<&str>) {
-        self.grants.hand_over(role, Self::PRIVILEGES);
-    }
 }
 
 number_type! {
@@ -646,34 +590,5 @@ impl Routine {
 
     pub(crate) fn names_its_result(&self) -> bool {
         self.parameters.iter().any(|parameter| parameter.is_output && parameter.name.is_some())
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Role {
-    pub oid: Oid,
-    pub name: String,
-    pub can_log_in: bool,
-    pub is_superuser: bool,
-    pub verifier: Option<String>,
-    /// For each instance.
-    pub connection_limit: Option<u32>,
-    /// It is stored after all the rest (`store`).
-    #[serde(skip)]
-    pub can_replicate: bool,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sequence_of_an_older_catalog_shows_the_owner_of_its_table_and_no_more_privileges() {
-        let mut grants = Grants::default();
-        grants.set("north", Privilege::Usage, true);
-        let shown = grants.under(Some("north"));
-        assert_eq!((shown.owner(), grants.under(None).owner()), (Some("north"), None));
-        let held = shown.list(Sequence::PRIVILEGES).flat_map(|(_, has)| has);
-        assert_eq!(Vec::from_iter(held), [true, false, false]);
     }
 }

@@ -1,4 +1,4 @@
-//! Who a role is, and what it may do by one catalog.
+//! Who a role is, and what it may do by one catalog. Every question of rights is put to [`Rights`].
 
 use std::sync::Arc;
 
@@ -7,7 +7,8 @@ use conclave_value::{Result, SqlError};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Catalog, Grants, Object, Oid, PUBLIC, Role, SearchPath, Table, is_temporary, schema_name,
+    Catalog, Grants, Object, Oid, PUBLIC, Role, SearchPath, Securable, Table, is_temporary,
+    schema_name,
 };
 use crate::stop::{error, fail};
 
@@ -38,7 +39,31 @@ pub(crate) fn schemas_of(path: &SearchPath) -> impl Iterator<Item = &str> {
 }
 
 /// What a statement must have been granted.
-pub type Need = (Object, Privilege);
+#[derive(Clone)]
+pub struct Need {
+    pub object: Object,
+    pub privilege: Privilege,
+    pub part: Part,
+}
+
+/// On which part of an object a privilege will do. One on the whole always does.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Whole,
+    Column(usize),
+    AnyColumn,
+}
+
+impl Need {
+    pub fn on_whole(object: Object, privilege: Privilege) -> Self {
+        Self { object, privilege, part: Part::Whole }
+    }
+
+    pub fn is_same(&self, other: &Self) -> bool {
+        (self.object.oid(), self.privilege, self.part)
+            == (other.object.oid(), other.privilege, other.part)
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Rights<'c> {
@@ -60,6 +85,15 @@ impl Catalog {
             Some(role) => Rights::of(role),
             None => Rights::None,
         }
+    }
+
+    /// Whether a session of the role `login` has set its role to a group of which it is no longer a member.
+    #[inline]
+    pub fn has_lapsed(&self, login: Option<Oid>, current: Option<&RoleId>) -> bool {
+        let Some((login, current)) = login.zip(current).filter(|it| it.1.oid != Some(it.0)) else {
+            return false;
+        };
+        !matches!(self.owner_of(login), Some(Object::Role(it)) if Rights::of(it).may_become(Some(&current.name)))
     }
 
     /// An owner cannot be dropped, so its name is enough. Without one, the administrator owns.
@@ -87,7 +121,7 @@ impl Catalog {
     /// What it takes to name the object with this key.
     pub fn usage_for(&self, key: &str) -> Option<Need> {
         let schema = self.schema(Some(schema_name(key)).filter(|schema| *schema != PUBLIC)?)?;
-        Some((Object::Schema(schema.clone()), Privilege::Usage))
+        Some(Need::on_whole(Object::Schema(schema.clone()), Privilege::Usage))
     }
 }
 
@@ -96,7 +130,7 @@ pub fn permission_denied(object: &Object) -> SqlError {
 }
 
 impl<'c> Rights<'c> {
-    fn of(role: &'c Role) -> Self {
+    pub fn of(role: &'c Role) -> Self {
         if role.is_superuser { Self::All } else { Self::Of(role) }
     }
 
@@ -113,22 +147,94 @@ impl<'c> Rights<'c> {
     pub fn allow(self, grants: &Grants, privilege: Privilege) -> bool {
         match self {
             Self::None => false,
-            Self::Of(role) => grants.allow(&role.name, privilege),
+            Self::Of(role) => {
+                grants.give(&role.name, privilege)
+                    || grants.give(Grants::EVERYONE, privilege)
+                    || role.details.inherited.iter().any(|it| grants.give(it, privilege))
+            }
             Self::All => true,
         }
     }
 
-    pub fn cover(self, object: &Object, privilege: Privilege) -> bool {
+    /// Whether they have all the privileges of that role, or else of the administrator.
+    pub fn include(self, owner: Option<&str>) -> bool {
+        match (self, owner) {
+            (Self::Of(role), Some(name)) => {
+                role.name == name || role.details.inherited.contains(name)
+            }
+            _ => !self.are_limited(),
+        }
+    }
+
+    /// Whether they are of a member of that role, which may act as it and give it objects.
+    pub fn may_become(self, group: Option<&str>) -> bool {
+        self.role().zip(group).map_or(!self.are_limited(), |(role, name)| role.is_member_of(name))
+    }
+
+    /// Whether they may give that role members, and take them away.
+    pub fn administer(self, catalog: &Catalog, group: Option<&str>) -> bool {
+        let Some((role, group)) = self.role().zip(group) else { return !self.are_limited() };
+        let others =
+            role.details.all_groups.iter().filter_map(|it| catalog.role(it)).map(|it| &**it);
+        others.chain([role]).any(|it| it.details.groups.get(group) == Some(&true))
+    }
+
+    /// Whether they may alter and drop it. The schema `public` goes with the database until it is given away.
+    pub fn own(self, catalog: &Catalog, object: &Object) -> bool {
+        !self.are_limited()
+            || match catalog.guard_of(object) {
+                Object::Acl(acl)
+                    if acl.on == Securable::PublicSchema && acl.grants.owner().is_none() =>
+                {
+                    self.include(catalog.acl(Securable::Database).grants.owner_in_charge())
+                }
+                guard => self.include(guard.grants().and_then(Grants::owner_in_charge)),
+            }
+    }
+
+    pub fn allow_on_database(self, catalog: &Catalog, privilege: Privilege) -> bool {
+        let Self::Of(role) = self else { return !self.are_limited() };
+        let grants = &catalog.acl(Securable::Database).grants;
+        self.allow(grants, privilege)
+            || (privilege == Privilege::Temporary
+                && role.details.is_recent
+                && grants.show(Grants::EVERYONE, privilege))
+    }
+
+    /// A schema that does not exist has no objection.
+    pub fn may_create_in(self, catalog: &Catalog, schema: &str) -> bool {
+        if !self.are_limited() || is_temporary(schema) || schema == conclave_syntax::ast::TEMPORARY
+        {
+            return self.allow_on_database(catalog, Privilege::Temporary);
+        }
+        catalog.guard_of_schema(schema).is_none_or(|guard| {
+            self.cover(&guard, Privilege::Create, Part::Whole)
+                || (schema == PUBLIC && guard.owner().is_none() && self.own(catalog, &guard))
+        })
+    }
+
+    pub fn cover(self, object: &Object, privilege: Privilege, part: Part) -> bool {
         let is_hidden = matches!(object, Object::Table(it) if it.has_row_security)
-            && self.role().is_some_and(|it| Some(&*it.name) != object.owner());
-        !is_hidden && object.grants().is_none_or(|grants| self.allow(grants, privilege))
+            && !self.include(object.owner());
+        !is_hidden && object.grants().is_none_or(|it| self.allow_on(it, privilege, part))
+    }
+
+    pub fn allow_on(self, grants: &Grants, privilege: Privilege, part: Part) -> bool {
+        self.allow(grants, privilege)
+            || match part {
+                Part::Whole => false,
+                Part::Column(at) => {
+                    grants.of_column(at).is_some_and(|it| self.allow(it, privilege))
+                }
+                Part::AnyColumn => grants.columns.values().any(|it| self.allow(it, privilege)),
+            }
     }
 
     #[inline]
     pub fn cover_all(self, needs: &[Need]) -> bool {
         match self {
             Self::None => false,
-            Self::Of(_) => needs.iter().all(|(object, privilege)| self.cover(object, *privilege)),
+            Self::Of(_) => needs.iter().all(|it| self.cover(&it.object, it.privilege, it.part)),
             Self::All => true,
         }
     }

@@ -78,6 +78,10 @@ enum Extension {
     Vintage(Level),
     /// For each index, from level 6 on.
     EqualNulls(Vec<bool>),
+    /// From level 6 on, like the next two.
+    RoleDetails(super::RoleDetails),
+    ColumnGrants(std::collections::BTreeMap<usize, super::Grants>),
+    Author(String),
 }
 
 fn encode_object(object: &Object) -> Vec<u8> {
@@ -92,9 +96,20 @@ fn encode_object(object: &Object) -> Vec<u8> {
                 table.has_row_security.then_some(Extension::RowSecurity),
                 included.iter().any(|it| !it.is_empty()).then_some(Extension::Included(included)),
                 equal_nulls.contains(&true).then_some(Extension::EqualNulls(equal_nulls)),
+                table
+                    .grants
+                    .has_columns()
+                    .then(|| Extension::ColumnGrants(table.grants.columns.clone())),
             ]
         }
-        Object::Role(role) => vec![role.can_replicate.then_some(Extension::CanReplicate)],
+        Object::Role(role) => {
+            let details = Some(role.details.clone()).filter(|it| *it != Default::default());
+            vec![
+                role.can_replicate.then_some(Extension::CanReplicate),
+                details.map(Extension::RoleDetails),
+            ]
+        }
+        Object::Comment(comment) => vec![comment.author.clone().map(Extension::Author)],
         Object::Routine(routine) => {
             let level = if let Vintage::Stored(it) = routine.vintage { Some(it) } else { None };
             vec![routine.aggregate.clone().map(Extension::Aggregate), level.map(Extension::Vintage)]
@@ -139,6 +154,13 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
             }
             (Object::Routine(routine), Extension::Vintage(it)) => {
                 Arc::make_mut(routine).vintage = Vintage::Stored(it)
+            }
+            (Object::Role(role), Extension::RoleDetails(it)) => Arc::make_mut(role).details = it,
+            (Object::Table(table), Extension::ColumnGrants(it)) => {
+                Arc::make_mut(table).grants.columns = it
+            }
+            (Object::Comment(comment), Extension::Author(it)) => {
+                Arc::make_mut(comment).author = Some(it)
             }
             _ => return Err(bad_entry("it is too long")),
         }
@@ -307,6 +329,9 @@ pub async fn write_change(
         }
         give_oids(catalog, object)?;
         object.store_vintage();
+        if transaction.level() < Level::V0_6 && object.grants().is_some_and(|it| !it.is_dormant()) {
+            object.grants_mut().into_iter().for_each(super::Grants::make_dormant);
+        }
         prepare(object)?;
         catalog.admit_at(transaction.level(), object)?;
     }
@@ -433,6 +458,36 @@ mod tests {
     #[test]
     fn golden_bytes_of_equal_nulls() {
         assert_eq!(codec::encode(&Extension::EqualNulls(vec![false, true])), b"\x07\x02\0\x01");
+    }
+
+    #[test]
+    fn golden_bytes_of_owners_groups_and_columns() {
+        use conclave_syntax::ast::Privilege;
+
+        use crate::catalog::{Acl, Class, RoleDetails, Securable};
+        let on = Securable::Future { owner: 8, schema: None, class: Class::Schema };
+        let acl = Object::Acl(Acl::initial(on, Some("r")).into());
+        assert_eq!(object_key(&acl.key()), b"\x01\x0a\x03\x08\0\x03");
+        assert_eq!(encode_object(&acl), b"\x0f\0\x03\x08\0\x03\x01\x01r\xc0\xd4\x03");
+        let (groups, names) = ([("g".to_owned(), true)].into(), BTreeSet::from(["g".to_owned()]));
+        let details = RoleDetails {
+            is_recent: true,
+            valid_until: Some(1),
+            inherits_nothing: false,
+            groups,
+            all_groups: names.clone(),
+            inherited: names,
+        };
+        let stored = b"\x08\x01\x01\x02\0\x01\x01g\x01\x01\x01g\x01\x01g";
+        assert_eq!(codec::encode(&Extension::RoleDetails(details)), stored);
+        let mut grants = Grants::default();
+        grants.set_on_column(2, "r", Privilege::Update, true);
+        assert_eq!(codec::encode(&grants), b"\0");
+        assert_eq!(
+            codec::encode(&Extension::ColumnGrants(grants.columns)),
+            b"\x09\x01\x02\x01\x01r\x04"
+        );
+        assert_eq!(codec::encode(&Extension::Author("r".into())), b"\x0a\x01r");
     }
 
     #[test]

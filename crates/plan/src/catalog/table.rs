@@ -371,7 +371,7 @@ impl Table {
     }
 
     /// The names that its indexes and its primary key take in the catalog.
-    pub(crate) fn index_keys(&self) -> impl Iterator<Item = String> {
+    pub fn index_keys(&self) -> impl Iterator<Item = String> {
         let names = self.paths().map(|path| self.name_of(path)).filter(|name| !name.is_empty());
         names.map(|name| beside(&self.name, name).into_owned())
     }

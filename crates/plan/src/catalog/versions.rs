@@ -49,6 +49,10 @@ impl Topic {
         Self::of(('r', name))
     }
 
+    pub fn acl(on: super::Securable) -> Self {
+        Self::of(('a', on))
+    }
+
     /// The table or sequence that has it, and the table locks on that.
     pub fn tree(tree: TreeId) -> Self {
         Self::of(('t', tree))
@@ -136,6 +140,7 @@ impl Contents {
                 }
                 ObjectKey::Relation(name) => self.versions.raise(Topic::name(name)),
                 ObjectKey::Role(name) => self.versions.raise(Topic::role(name)),
+                ObjectKey::Acl(on) => self.versions.raise(Topic::acl(*on)),
                 _ => {}
             }
             if is_of_surroundings(&key) {

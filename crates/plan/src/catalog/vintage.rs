@@ -37,7 +37,7 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
         pg_lsn_larger pg_lsn_smaller pg_notify pg_wal_lsn_diff sha224 sha384 to_number uuid_hash";
     const AT_6: &str = "current_query get_bit set_bit pg_get_keywords pg_stat_statements_reset regexp_count regexp_like regexp_match \
         regexp_matches regexp_split_to_array regexp_split_to_table regexp_substr similar_to_escape statement_timestamp \
-        pg_xact_status txid_status";
+        pg_xact_status txid_status aclexplode has_any_column_privilege";
     let is_at_4 = match name {
         "row like" => return Some(Level::V0_5),
         _ if AT_6.split_ascii_whitespace().any(|it| it == name) => return Some(Level::V0_6),
@@ -45,6 +45,14 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
             return Some(Level::V0_6);
         }
         "substring" if matches!(arguments, [_, it, _] if it.is_string()) => {
+            return Some(Level::V0_6);
+        }
+        "has_column_privilege"
+            if arguments.iter().any(|it| it.is_integer() || *it == Type::Oid) =>
+        {
+            return Some(Level::V0_6);
+        }
+        "has_database_privilege" if arguments.len() == 3 || arguments.contains(&Type::Oid) => {
             return Some(Level::V0_6);
         }
         "pg_size_pretty" => arguments != [Type::Int8],
@@ -176,7 +184,8 @@ mod tests {
     #[test]
     fn no_relation_is_added_that_would_hide_the_users() {
         let entries = include_str!("../system/relations.txt").split("\n\n");
-        assert_eq!(entries.filter(|it| !it.starts_with('#')).count(), 86 + ADDED_RELATIONS.len());
+        // One of `information_schema` hides nothing, since it must be named with its schema.
+        assert_eq!(entries.filter(|it| !it.starts_with('#')).count(), 89 + ADDED_RELATIONS.len());
         for name in ADDED_RELATIONS {
             let (text, grants) = ("SELECT".to_owned(), Default::default());
             let view = crate::catalog::View {
@@ -207,7 +216,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [440, 102, 28],
+            [440, 116, 28],
             "`added_at` must have each new function and each new form"
         );
     }

@@ -1,12 +1,12 @@
 //! The rows of the system tables. One walk of the catalog serves for any of them.
 
-use conclave_syntax::ast::{Privilege, ReferentialAction, schema_of, unqualified};
+use conclave_syntax::ast::{ReferentialAction, schema_of, unqualified};
 use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
 
 use super::parts::{Constraint, Kind, constraints, indexes};
-use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, add, deparse, oid_of};
+use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, deparse, oid_of};
 use crate::catalog::{
-    Audience, Catalog, ColumnDefault, Defaults, Domain, EXTENSIONS, Grants, KnownExtension, Object,
+    Audience, Catalog, Class, ColumnDefault, Defaults, Domain, EXTENSIONS, KnownExtension, Object,
     Oid, PLPGSQL, Path, Routine, STATEMENT_STATISTICS, Sequence, Table, Trigger, View,
     is_temporary, names_in, schema_name, spell_fully,
 };
@@ -27,32 +27,15 @@ const C_COLLATION: Oid = 950;
 macro_rules! put {
     ($describer:expr, $table:ident, $($columns:tt)*) => {
         if $describer.rows.table.name == stringify!($table) {
-            add!($describer.rows, $($columns)*);
+            super::add!($describer.rows, $($columns)*);
         }
     };
 }
+pub(super) use put;
 
 pub(super) fn schema_oid(catalog: &Catalog, name: &str) -> Option<Oid> {
     let own = SYSTEM_SCHEMAS.iter().find(|(own, _)| *own == name).map(|(_, oid)| *oid);
     own.or_else(|| Some(catalog.schema(name)?.oid))
-}
-
-/// The privileges that a kind of object has, and PostgreSQL's letter for each.
-pub(super) fn privileges(kind: &str) -> (&'static [Privilege], &'static str) {
-    use Privilege::*;
-    match kind {
-        "r" => (&[Insert, Select, Update, Delete, Truncate, References, Trigger], "arwdDxt"),
-        "s" => (&[Select, Update, Usage], "rwU"),
-        "f" => (&[Execute], "X"),
-        "n" => (&[Usage, Create], "UC"),
-        _ => (&[Usage], "U"),
-    }
-}
-
-pub(super) fn default_access(kind: &str, owner: &str) -> Vec<String> {
-    let (letters, owner) = (privileges(kind).1, conclave_syntax::quote_identifier(owner));
-    let everyone = matches!(kind, "f" | "T" | "l").then(|| format!("={letters}/{owner}"));
-    everyone.into_iter().chain([format!("{owner}={letters}/{owner}")]).collect()
 }
 
 fn vector(base: Type, numbers: impl Iterator<Item = usize>) -> Result<Value> {
@@ -144,12 +127,18 @@ pub(super) struct Describer<'a> {
 impl Describer<'_> {
     pub(crate) fn walk(&mut self) -> Result<()> {
         self.built_in();
+        self.public_schema();
         self.catalog.objects().try_for_each(|object| self.object(object))
     }
 
     /// For a table with keys, whose built-in rows are the same in every catalog.
     pub(super) fn rows_of_built_in(mut self) -> Value {
         self.built_in();
+        self.rows.into_value()
+    }
+
+    pub(super) fn rows_of_public_schema(mut self) -> Value {
+        self.public_schema();
         self.rows.into_value()
     }
 
@@ -162,16 +151,6 @@ impl Describer<'_> {
         let database = if is_in_database { super::DATABASE_OID } else { 0 };
         put!(self, pg_db_role_setting, setdatabase: database, setrole: role.unwrap_or(0),
             setconfig: assignments(defaults));
-    }
-
-    fn role(&mut self, role: &crate::catalog::Role) {
-        let (oid, key) = (role.oid, &role.name);
-        put!(self, pg_roles, oid: oid, rolname: key, rolsuper: role.is_superuser,
-            rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolconfig: self.defaults(oid),
-            rolconnlimit: role.connection_limit.map_or(-1, i64::from));
-        put!(self, pg_authid, oid: oid, rolname: key, rolsuper: role.is_superuser,
-            rolcanlogin: role.can_log_in, rolreplication: role.can_replicate, rolpassword: role.verifier.as_ref(),
-            rolconnlimit: role.connection_limit.map_or(-1, i64::from));
     }
 
     fn publication(&mut self, it: &crate::catalog::Publication) {
@@ -192,7 +171,7 @@ impl Describer<'_> {
         put!(self, pg_description, objoid: it.oid, classoid: oid_of("pg_extension"), description: it.description);
     }
 
-    fn defaults(&self, role: Oid) -> Option<Vec<String>> {
+    pub(super) fn defaults(&self, role: Oid) -> Option<Vec<String>> {
         let audience = Audience { role: Some(role), is_in_database: false };
         self.catalog.defaults(audience).map(|it| assignments(it))
     }
@@ -201,10 +180,7 @@ impl Describer<'_> {
         for (name, oid) in &SYSTEM_SCHEMAS[..2] {
             put!(self, pg_namespace, oid: *oid, nspname: *name);
         }
-        // As PostgreSQL first has it, so that a dump says nothing of it.
         let (role, owner) = DATABASE_OWNER;
-        let access = || vec![format!("{role}=UC/{role}"), format!("=U/{role}")];
-        put!(self, pg_namespace, oid: PUBLIC_OID, nspname: "public", nspowner: owner, nspacl: access());
         put!(self, pg_roles, oid: owner, rolname: role, rolsuper: false, rolcanlogin: false, rolconnlimit: -1);
         put!(self, pg_authid, oid: owner, rolname: role, rolsuper: false, rolcanlogin: false, rolconnlimit: -1);
         put!(self, pg_authid, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
@@ -233,7 +209,9 @@ impl Describer<'_> {
         put!(self, pg_roles, oid: ADMINISTRATOR_OID, rolname: self.administrator, rolsuper: true,
             rolcanlogin: true, rolconnlimit: -1, rolcreaterole: true, rolreplication: true,
             rolconfig: self.defaults(ADMINISTRATOR_OID));
-        Type::BUILT_IN.iter().for_each(|&base| self.type_and_array(base, SYSTEM_SCHEMAS[0].1));
+        Type::BUILT_IN
+            .iter()
+            .for_each(|&base| self.type_and_array(base, SYSTEM_SCHEMAS[0].1, ADMINISTRATOR_OID));
         for relation in RELATIONS.iter() {
             let columns = match &relation.definition {
                 Definition::Table(table) => &table.columns[..],
@@ -248,32 +226,6 @@ impl Describer<'_> {
 
     fn namespace(&self, key: &str) -> Oid {
         schema_oid(self.catalog, schema_name(key)).unwrap_or_default()
-    }
-
-    fn owner(&self, grants: &Grants) -> Oid {
-        let role = grants.owner().and_then(|name| self.catalog.role(name));
-        role.map_or(ADMINISTRATOR_OID, |role| role.oid)
-    }
-
-    /// Absent if they are as at first. An owner comes first, and may lack some.
-    fn access(&self, kind: &str, grants: &Grants) -> Option<Vec<String>> {
-        let (privileges, letters) = privileges(kind);
-        let owner = grants.owner().unwrap_or(self.administrator);
-        let mut usual = default_access(kind, owner);
-        let owner = conclave_syntax::quote_identifier(owner);
-        let mut list =
-            Vec::from_iter(grants.owner().is_none().then(|| usual[usual.len() - 1].clone()));
-        let mut all = Vec::from_iter(grants.list(privileges));
-        all.sort_by_key(|it| Some(it.0) != grants.owner());
-        for (role, has) in all {
-            let held: String = letters.chars().zip(has).filter(|it| it.1).map(|it| it.0).collect();
-            let role = (role != Grants::EVERYONE).then(|| conclave_syntax::quote_identifier(role));
-            list.extend(
-                (!held.is_empty()).then(|| format!("{}={held}/{owner}", role.unwrap_or_default())),
-            );
-        }
-        usual.rotate_right(1);
-        (list != usual).then_some(list)
     }
 
     fn depend(&mut self, (class, oid): (Oid, Oid), on: &Object, column: usize, kind: &str) {
@@ -336,7 +288,7 @@ impl Describer<'_> {
         if self.rows.table.name == "pg_type"
             && let Some(base) = object.own_type()
         {
-            self.type_and_array(base, self.namespace(key));
+            self.type_and_array(base, self.namespace(key), self.owner_of(object));
         }
         match object {
             Object::Table(table) => self.table(object, table)?,
@@ -347,11 +299,11 @@ impl Describer<'_> {
                 put!(self, pg_class, oid: oid, relname: unqualified(key), relpersistence: persistence(key),
             relkind: "v", reltype: oid + 1,
                     relnamespace: self.namespace(key), relnatts: view.columns.len(),
-                    relowner: self.owner(&view.grants), relacl: self.access("r", &view.grants));
+                    relowner: self.owner(&view.grants), relacl: self.access(Class::Relation, &view.grants));
                 self.attributes(oid, view.columns.iter().map(|it| (&*it.name, it.declared)));
             }
             Object::Type(base) if let Some(fields) = base.fields() => {
-                put!(self, pg_class, oid: oid, relname: unqualified(key), relkind: "c", reltype: oid + 1,
+                put!(self, pg_class, oid: oid, relname: unqualified(key), relkind: "c", reltype: oid + 1, relowner: self.owner_of(object),
                     relnamespace: self.namespace(key), relnatts: fields.len());
                 self.attributes(oid, fields.iter().map(|(name, declared)| (&**name, *declared)));
             }
@@ -361,12 +313,13 @@ impl Describer<'_> {
                         enumsortorder: Value::from_text(Type::Float4, &(at + 1).to_string(), &Context::default())?);
                 }
             }
-            Object::Domain(domain) => self.domain(domain),
+            Object::Domain(domain) => self.domain(domain, self.owner_of(object)),
+            Object::Acl(acl) => self.default_privileges(acl),
             Object::Sequence(sequence) => self.sequence(object, sequence)?,
             Object::Routine(routine) => self.routine(routine)?,
             Object::Schema(schema) => {
                 put!(self, pg_namespace, oid: oid, nspname: key, nspowner: self.owner(&schema.grants),
-                    nspacl: self.access("n", &schema.grants));
+                    nspacl: self.access(Class::Schema, &schema.grants));
             }
             Object::Role(role) if role.name != self.administrator => self.role(role),
             Object::Publication(it) => self.publication(it),
@@ -380,12 +333,12 @@ impl Describer<'_> {
         Ok(())
     }
 
-    fn type_and_array(&mut self, element: Type, namespace: Oid) {
+    fn type_and_array(&mut self, element: Type, namespace: Oid, owner: Oid) {
         let name = unqualified(element.internal_name());
         for base in [element].into_iter().chain(element.array()) {
             let (is_array, category) = (base != element, category(base));
             let (input, oid) = if is_array { ARRAY_IN } else { ("-", 0) };
-            put!(self, pg_type, oid: base.oid(), typnamespace: namespace, typlen: i32::from(base.size()),
+            put!(self, pg_type, oid: base.oid(), typnamespace: namespace, typowner: owner, typlen: i32::from(base.size()),
                 typname: if is_array { format!("_{name}") } else { name.to_owned() },
                 typtype: if "CEP".contains(category) { category.to_lowercase() } else { "b".to_owned() },
                 typcategory: category, typbyval: (1..=8).contains(&base.size()), typdelim: ",",
@@ -396,10 +349,10 @@ impl Describer<'_> {
         }
     }
 
-    fn domain(&mut self, it: &Domain) {
+    fn domain(&mut self, it: &Domain, owner: Oid) {
         let (oid, base, namespace) = (it.declared().oid(), it.over.base, self.namespace(&it.name));
         let default = it.default.as_deref().map(deparse::enclosed);
-        put!(self, pg_type, oid: oid, typname: unqualified(&it.name), typnamespace: namespace, typtype: "d",
+        put!(self, pg_type, oid: oid, typname: unqualified(&it.name), typnamespace: namespace, typtype: "d", typowner: owner,
             typlen: i32::from(base.size()), typbyval: (1..=8).contains(&base.size()), typcategory: category(base),
             typdelim: ",", typstorage: storage(base), typcollation: collation(base), typnotnull: it.not_null,
             typbasetype: it.over.oid(), typtypmod: it.over.wire_modifier(), typndims: i32::from(base.element().is_some()),
@@ -417,7 +370,7 @@ impl Describer<'_> {
         columns: impl Iterator<Item = (&'n str, DeclaredType)>,
     ) {
         for (at, (name, declared)) in columns.enumerate() {
-            self.attribute((relation, at), name, declared, false, None);
+            self.attribute((relation, at), name, declared, (false, None), None);
         }
     }
 
@@ -426,8 +379,8 @@ impl Describer<'_> {
         (relation, at): (Oid, usize),
         name: &str,
         declared: DeclaredType,
-        not_null: bool,
-        default: Option<&ColumnDefault>,
+        (not_null, default): (bool, Option<&ColumnDefault>),
+        access: Option<Vec<String>>,
     ) {
         let identity = match default {
             Some(ColumnDefault::Identity { always, .. }) => {
@@ -445,7 +398,7 @@ impl Describer<'_> {
             attndims: i32::from(base.element().is_some()), attstorage: storage(base), attalign: "i",
             atthasdef: default.is_some() && identity.is_empty(), attidentity: identity,
             attgenerated: if matches!(default, Some(ColumnDefault::Generated(_))) { "s" } else { "" },
-            attcollation: collation(declared));
+            attcollation: collation(declared), attacl: access);
     }
 
     fn table(&mut self, object: &Object, table: &Table) -> Result<()> {
@@ -458,7 +411,7 @@ impl Describer<'_> {
             relreplident: if table.logs_old_rows() { "f" } else { "d" },
             relhasindex: indexes(table).next().is_some(), relnatts: table.columns.len(), reloptions: table.options(),
             relrowsecurity: table.has_row_security,
-            relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access("r", &table.grants));
+            relchecks: table.checks.len(), relhastriggers: has_triggers, relacl: self.access(Class::Relation, &table.grants));
         for publication in table.publishing.publications.iter().filter(|it| !it.is_for_all_tables) {
             // No object has so great an identifier.
             let oid = Oid::MAX - self.rows.rows.len() as Oid;
@@ -475,8 +428,8 @@ impl Describer<'_> {
                 (table.oid, at),
                 &column.name,
                 column.declared,
-                column.not_null,
-                default,
+                (column.not_null, default),
+                self.access_to_column(table, at),
             );
             let Some(text) = deparse::default(table, column)? else { continue };
             put!(self, pg_attrdef, oid: column.oid, adrelid: table.oid, adnum: at + 1, adbin: &text);
@@ -584,9 +537,9 @@ impl Describer<'_> {
         let grants = it.grants.under(table.and_then(|table| table.grants.owner()));
         put!(self, pg_class, oid: it.oid, relname: unqualified(&it.name), relpersistence: persistence(&it.name),
             relkind: "S", relnatts: 3, relowner: self.owner(&grants),
-            relnamespace: self.namespace(&it.name), relacl: self.access("s", &grants));
+            relnamespace: self.namespace(&it.name), relacl: self.access(Class::Sequence, &grants));
         for (at, (name, base)) in Sequence::COLUMNS.into_iter().enumerate() {
-            self.attribute((it.oid, at), name, base.into(), true, None);
+            self.attribute((it.oid, at), name, base.into(), (true, None), None);
         }
         put!(self, pg_sequence, seqrelid: it.oid, seqtypid: it.base.oid(), seqstart: it.start, seqcycle: it.cycle,
             seqincrement: it.increment, seqmax: it.maximum, seqmin: it.minimum, seqcache: it.cache);
@@ -621,7 +574,7 @@ impl Describer<'_> {
             proargtypes: vector(Type::OidVector, it.declared_parameters().filter(|it| it.0.is_input).map(|it| it.1.oid() as usize))?,
             proallargtypes: has_modes.then(|| Vec::from_iter(it.declared_parameters().map(|it| it.1.oid()))),
             proargmodes: has_modes.then_some(modes), proargnames: names.iter().any(|it| !it.is_empty()).then_some(names),
-            prosrc: &it.body, proowner: self.owner(&it.grants), proacl: self.access("f", &it.grants),
+            prosrc: &it.body, proowner: self.owner(&it.grants), proacl: self.access(Class::Routine, &it.grants),
             proconfig: it.search_path.as_ref().map(|path| vec![format!("search_path={path}")]));
         if let Some(aggregate) = &it.aggregate {
             let function_name =

@@ -1,21 +1,20 @@
 //! The functions that look at the catalog or the session.
 
-use conclave_syntax::ast::Privilege;
 use conclave_value::keywords::{self, Reservation};
 use conclave_value::{
     DeclaredType, NoChoice, Result, Shape, SqlError, SqlState, Text, Type, UserType, Value,
     choose_overload, fuel,
 };
 
+use super::access::{default_access, exploded};
 use super::deparse::{Deparser, index_parts};
-use super::describe::{SYSTEM_SCHEMAS, default_access, privileges};
+use super::inquiries::*;
 use super::lookup::Lookup;
 use super::{Field, SessionView};
-use crate::catalog::{Grants, Object};
+use crate::catalog::Object;
 use crate::plan::Expression;
 use crate::stop::{Flow, fail};
 
-const PRIVILEGES_BYTES_MAX: usize = 4096;
 /// To find an object by its name or its identifier may take a look at all.
 const LOOKUP_FUEL: usize = 4096;
 
@@ -112,14 +111,28 @@ static FUNCTIONS: &[SystemFunction] = {
         "has_table_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegClass, given)?;
         "has_table_privilege" | "has_function_privilege"(Name, Oid, Text) -> Bool =>
             |it, given| is_allowed(it, RegClass, given)?;
-        "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
         "has_column_privilege"(Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Text, Int2, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Oid, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Oid, Int2, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Name, Text, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Name, Text, Int2, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Name, Oid, Text, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_column_privilege"(Name, Oid, Int2, Text) -> Bool => |it, given| is_allowed_on_column(it, given)?;
+        "has_any_column_privilege"(Text, Text) -> Bool => |it, given| is_allowed_on_any_column(it, given)?;
+        "has_any_column_privilege"(Oid, Text) -> Bool => |it, given| is_allowed_on_any_column(it, given)?;
+        "has_any_column_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed_on_any_column(it, given)?;
+        "has_any_column_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed_on_any_column(it, given)?;
         "has_function_privilege"(Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_function_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegProcedure, given)?;
         "has_schema_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
         "has_schema_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed(it, RegNamespace, given)?;
-        "has_database_privilege"(Text, Text) -> Bool => |it, given|
-            it.configuration().role.is_none() || text(&given[1..]).to_lowercase().contains("connect");
+        "has_database_privilege"(Text, Text) -> Bool => |it, given| is_allowed_on_database(it, given)?;
+        "has_database_privilege"(Oid, Text) -> Bool => |it, given| is_allowed_on_database(it, given)?;
+        "has_database_privilege"(Name, Text, Text) -> Bool => |it, given| is_allowed_on_database(it, given)?;
+        "has_database_privilege"(Name, Oid, Text) -> Bool => |it, given| is_allowed_on_database(it, given)?;
+        "aclexplode"(Array(&Text)) -> Array(&Record), yields [("grantor", Oid), ("grantee", Oid), ("privilege_type", Text), ("is_grantable", Bool)] =>
+            |it, given| exploded(lookup(it), &given[0])?;
         "pg_has_role"(Name, Text) -> Bool => |it, given| has_role(it, given)?;
         "pg_has_role"(Oid, Text) -> Bool => |it, given| has_role(it, given)?;
         "pg_has_role"(Name, Name, Text) -> Bool => |it, given| has_role(it, given)?;
@@ -179,16 +192,16 @@ static FUNCTIONS: &[SystemFunction] = {
 };
 
 /// The first argument, which is a number.
-fn oid(arguments: &[Value]) -> u32 {
+pub(super) fn oid(arguments: &[Value]) -> u32 {
     if let [Value::Int(number), ..] = arguments { *number as u32 } else { 0 }
 }
 
 /// The first argument, which is a string.
-fn text(arguments: &[Value]) -> &str {
+pub(super) fn text(arguments: &[Value]) -> &str {
     if let [Value::Text(text), ..] = arguments { text } else { "" }
 }
 
-fn lookup(session: &dyn SessionView) -> Lookup<'_> {
+pub(super) fn lookup(session: &dyn SessionView) -> Lookup<'_> {
     Lookup { catalog: session.catalog(), administrator: session.administrator() }
 }
 
@@ -203,7 +216,7 @@ fn deparser<'s>(session: &'s dyn SessionView, arguments: &[Value]) -> Deparser<'
 }
 
 /// The first argument, which is an object's name or identifier.
-fn identify(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<u32> {
+pub(super) fn identify(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<u32> {
     match arguments {
         [Value::Text(name), ..] => lookup(session).find(kind, name),
         _ => Ok(oid(arguments)),
@@ -232,104 +245,6 @@ fn refer_to_each(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> 
         if it[0].is_null() { Ok(Value::Null) } else { refer(session, kind, it) }
     };
     arguments[0].items().unwrap_or_default().chunks(1).map(each).collect()
-}
-
-/// With whether it is the option to grant it that is meant. `RULE` is a name that nobody has any more.
-fn privilege_named(text: &str) -> Result<(Option<Privilege>, bool)> {
-    let whole = text.trim().to_lowercase();
-    let name = whole.strip_suffix(" with grant option").unwrap_or(&whole);
-    let mut all = ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0);
-    let privilege = all.find(|it| format!("{it:?}").eq_ignore_ascii_case(name)).copied();
-    if privilege.is_none() && name != "rule" {
-        fail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{}\"", text.trim());
-    }
-    Ok((privilege, privilege.is_some() && name != whole))
-}
-
-fn is_allowed(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Option<bool>> {
-    let (named, arguments) = arguments.split_at(arguments.len() - 2);
-    let role = match named {
-        [] => match session.rights() {
-            crate::catalog::Rights::None => return Ok(Some(false)),
-            crate::catalog::Rights::Of(role) => Some(role.name.as_str()),
-            crate::catalog::Rights::All => None,
-        },
-        _ if text(named) == lookup(session).administrator => None,
-        _ if [Grants::EVERYONE, conclave_syntax::ast::MONITOR].contains(&text(named))
-            || session.catalog().role(text(named)).is_some() =>
-        {
-            Some(text(named))
-        }
-        _ => fail!(UNDEFINED_OBJECT, "role \"{}\" does not exist", text(named)),
-    };
-    let role = role.filter(|name| !session.catalog().role(name).is_some_and(|it| it.is_superuser));
-    let oid = identify(session, kind, arguments)?;
-    if text(&arguments[1..]).len() > PRIVILEGES_BYTES_MAX {
-        fail!(INVALID_PARAMETER_VALUE, "the list of privileges is too long");
-    }
-    let named: Vec<_> =
-        text(&arguments[1..]).split(',').map(privilege_named).collect::<Result<_>>()?;
-    // Only an owner has the option, since it cannot be granted.
-    let owner = lookup(session).object(oid).and_then(Object::owner);
-    let has_option = role.is_none() || role == owner;
-    if has_option && named.iter().any(|(_, with_option)| *with_option) {
-        return Ok(Some(true));
-    }
-    let wanted = |privilege: &&Privilege| named.contains(&(Some(**privilege), false));
-    let Some(grants) = lookup(session).object(oid).and_then(Object::grants) else {
-        if SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid) {
-            return Ok(Some(role.is_none() || wanted(&&Privilege::Usage)));
-        }
-        return Ok(lookup(session).is_visible(oid).map(|_| wanted(&&Privilege::Select)));
-    };
-    let mut wanted =
-        ["r", "s", "f", "n"].into_iter().flat_map(|kind| privileges(kind).0).filter(wanted);
-    Ok(Some(wanted.any(|privilege| role.is_none_or(|role| grants.allow(role, *privilege)))))
-}
-
-fn is_allowed_on_sequence(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<bool>> {
-    let oid = identify(session, Type::RegClass, &arguments[arguments.len() - 2..])?;
-    match lookup(session).object(oid) {
-        Some(Object::Sequence(_)) | None => is_allowed(session, Type::RegClass, arguments),
-        Some(other) => fail!(WRONG_OBJECT_TYPE, "{} is not a sequence", other.title()),
-    }
-}
-
-/// Nothing is granted on a column alone.
-fn is_allowed_on_column(session: &dyn SessionView, arguments: &[Value]) -> Result<Option<bool>> {
-    let (before, rest) = arguments.split_at(arguments.len() - 2);
-    let oid = identify(session, Type::RegClass, &before[before.len() - 1..])?;
-    if let Some(Object::Table(table)) = lookup(session).object(oid)
-        && !crate::bind::is_system_column(text(rest))
-    {
-        table.column(text(rest))?;
-    }
-    is_allowed(session, Type::RegClass, &[before, &rest[1..]].concat())
-}
-
-/// Roles have no members, so a role has only itself, and an administrator has every role.
-fn has_role(session: &dyn SessionView, arguments: &[Value]) -> Result<bool> {
-    let (catalog, lookup) = (session.catalog(), lookup(session));
-    let (user, arguments) = arguments.split_at(arguments.len() - 2);
-    let user = user.first().and_then(Value::as_str);
-    let asked = match &arguments[0] {
-        Value::Text(_) => Some(text(arguments)),
-        _ => lookup.role_name(oid(arguments)),
-    };
-    // PostgreSQL's predefined roles, which psql asks about, begin with `pg_`.
-    let exists = |name: &str| {
-        name == lookup.administrator || name.starts_with("pg_") || catalog.role(name).is_some()
-    };
-    if let Some(name) = user.into_iter().chain(asked).find(|name| !exists(name)) {
-        fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist");
-    }
-    let rights_of =
-        |name| catalog.rights_of_owner(Some(name).filter(|&it| it != lookup.administrator));
-    Ok(match user.map_or(session.rights(), rights_of) {
-        crate::catalog::Rights::None => false,
-        crate::catalog::Rights::Of(own) => own.is_superuser || asked == Some(own.name.as_str()),
-        crate::catalog::Rights::All => true,
-    })
 }
 
 fn format_type(session: &dyn SessionView, arguments: &[Value]) -> String {

@@ -161,6 +161,9 @@ impl SystemTable {
             };
             if sources.has_built_in {
                 lists.push(self.built_in.get_or_init(|| describer().rows_of_built_in()).clone());
+                lists.extend(
+                    (self.name == "pg_namespace").then(|| describer().rows_of_public_schema()),
+                );
             }
             for (key, object) in sources.objects {
                 let make = || describer().rows_of(object);

@@ -3,10 +3,12 @@
 //! Nothing here is stored. The relations are declared in `relations.txt`. A table's rows are made
 //! from the catalog when they are first read in a schema version, all at once or by [`keys`]; a view is a query of those tables.
 
+mod access;
 mod conclave;
 mod deparse;
 mod describe;
 mod functions;
+mod inquiries;
 mod keys;
 mod lookup;
 mod parts;
@@ -27,7 +29,7 @@ pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub use self::keys::{KeyKind, Sought};
 pub use self::parts::constraints;
 pub use self::sizes::Size;
-use crate::catalog::{Catalog, MAINTENANCE_DATABASE, ObjectKey, Oid, Rights};
+use crate::catalog::{Catalog, Class, MAINTENANCE_DATABASE, ObjectKey, Oid, Rights, Securable};
 use crate::configuration::Configuration;
 use crate::stop::{Flow, fail};
 
@@ -207,7 +209,14 @@ impl SystemTable {
                     .catalog()
                     .database_name()
                     .map_or_else(|| session.database_name(), Ok)?;
-                add!(rows, oid: DATABASE_OID, datname: name);
+                let describer = Describer {
+                    catalog: session.catalog(),
+                    administrator: session.administrator(),
+                    rows: Rows::of(self),
+                };
+                let grants = &session.catalog().acl(Securable::Database).grants;
+                add!(rows, oid: DATABASE_OID, datname: name, datdba: describer.owner(grants),
+                    datacl: describer.access(Class::Database, grants));
                 if name != MAINTENANCE_DATABASE {
                     add!(rows, oid: MAINTENANCE_DATABASE_OID, datname: MAINTENANCE_DATABASE);
                 }

@@ -249,10 +249,19 @@ impl Session {
         let level = || engine.database().membership().look_at_view(|view| view.level);
         self.configuration.can_be_borrowed(|| self.configuration.can_be_lent(level()))
             && self.configuration.is_plain_on_wire()
+            && !self.has_lapsed_role(engine)
             // Statements are logged before they run, and a chain may leave any of its calls to be read again.
             && self.configuration.logging.statements < StatementClass::Change
             && self.configuration.channels.is_empty()
             && !engine.database().clock().day().is_in_doubt()
+    }
+
+    #[inline]
+    fn has_lapsed_role(&self, engine: &Engine) -> bool {
+        let (login, current) = (engine.role(), self.configuration.role.as_ref());
+        login.is_some()
+            && login != current.and_then(|it| it.oid)
+            && engine.latest_catalog().has_lapsed(login, current)
     }
 
     fn surroundings<'a>(&mut self, engine: &'a Engine) -> Surroundings<'a> {

@@ -140,6 +140,10 @@ impl Script {
         let (mut is_forwardable, mut only_reads, mut scans) = (
             work.history.is_replayable
                 && !work.wants_snapshot()
+                && !work
+                    .attempt
+                    .catalog
+                    .has_lapsed(engine.role(), work.attempt.configuration.role.as_ref())
                 && work.attempt.configuration.can_be_borrowed(|| work.can_lend_session()),
             true,
             false,

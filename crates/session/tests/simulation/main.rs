@@ -27,6 +27,7 @@ mod lowering;
 mod mutations;
 mod notifications;
 mod overload;
+mod owners;
 mod plans;
 mod portals;
 mod privileges;

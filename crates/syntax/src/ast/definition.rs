@@ -351,45 +351,6 @@ pub struct ObjectName {
     pub table: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct RoleOptions {
-    pub login: Option<bool>,
-    pub superuser: Option<bool>,
-    pub replication: Option<bool>,
-    /// `Some(None)` for `PASSWORD NULL`.
-    pub password: Option<Option<String>>,
-    /// `Some(None)` for no limit.
-    pub connection_limit: Option<Option<u32>>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Grant {
-    /// Absent for `ALL PRIVILEGES`.
-    pub privileges: Option<Vec<Privilege>>,
-    /// `Table` stands for views too.
-    pub kind: ObjectKind,
-    /// Absent for `ALL TABLES IN SCHEMA schema` and the like.
-    pub objects: Option<Vec<ObjectName>>,
-    pub schema: Option<String>,
-    /// "public" stands for everyone.
-    pub roles: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Privilege {
-    Select,
-    Insert,
-    Update,
-    Delete,
-    Truncate,
-    References,
-    Usage,
-    Execute,
-    // These are recorded, though only administrators change the schema.
-    Trigger,
-    Create,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub enum TypeDefinition {
     Enum(Vec<String>),

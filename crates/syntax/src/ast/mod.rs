@@ -5,6 +5,7 @@
 //! Syntax that is mere shorthand is expanded by the parser, and
 //! the variant it expands to says so.
 
+mod access;
 mod definition;
 mod expression;
 mod procedural;
@@ -12,6 +13,7 @@ mod publication;
 mod query;
 mod statement;
 
+pub use access::*;
 pub use definition::*;
 pub use expression::*;
 pub use procedural::*;

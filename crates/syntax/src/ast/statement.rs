@@ -107,7 +107,9 @@ pub enum Statement {
     },
     CreateTrigger(Box<CreateTrigger>),
     CreateSchema {
-        name: String,
+        /// Absent if it is that of its owner.
+        name: Option<String>,
+        owner: Option<String>,
         if_not_exists: bool,
     },
     Extension(Box<ExtensionStatement>),
@@ -184,6 +186,7 @@ pub enum Statement {
     SetDefault(Box<SetDefault>),
     Grant(Box<Grant>),
     Revoke(Box<Grant>),
+    Access(Box<AccessStatement>),
     Publication(Box<PublicationStatement>),
 }
 

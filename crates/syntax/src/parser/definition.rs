@@ -526,6 +526,8 @@ impl Parser<'_> {
             return self.alter_database();
         } else if self.eat("publication") {
             return self.alter_publication();
+        } else if self.eat("default privileges") {
+            return self.default_privileges();
         }
         let is_aggregate = self.at("aggregate");
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("ALTER"))?;
@@ -764,6 +766,8 @@ impl Parser<'_> {
             return self.drop_publications();
         } else if self.eat("extension") {
             return self.drop_extensions();
+        } else if self.eat("owned by") {
+            return self.drop_owned();
         }
         let says_aggregate = self.at("aggregate");
         let kind = self.object_kind().ok_or_else(|| self.unknown_object("DROP"))?;

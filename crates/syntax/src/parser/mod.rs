@@ -1,6 +1,7 @@
 //! A recursive-descent parser. This file has the means of moving through the tokens; the others
 //! have one part of the grammar each.
 
+mod access;
 mod change;
 mod cursor;
 mod definition;

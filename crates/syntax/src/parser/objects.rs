@@ -87,10 +87,10 @@ impl Parser<'_> {
     pub(super) fn create_schema(&mut self) -> Result<Statement> {
         self.expect("schema")?;
         let if_not_exists = self.eat("if not exists");
-        self.refuse(&["authorization"])?;
-        let name = self.name()?;
-        self.refuse(&["authorization", "create"])?;
-        Ok(Statement::CreateSchema { name, if_not_exists })
+        let name = if self.at("authorization") { None } else { Some(self.name()?) };
+        let owner = self.after("authorization", Self::role_name)?;
+        self.refuse(&["create", "grant"])?;
+        Ok(Statement::CreateSchema { name, owner, if_not_exists })
     }
 
     pub(super) fn create_extension(&mut self) -> Result<Statement> {

@@ -7,7 +7,7 @@ use crate::ast::*;
 use crate::keywords::is_among;
 use crate::lexer::{Kind, too_complex};
 
-const MISSING_STATEMENTS: &str = "checkpoint cluster import load merge reassign refresh security";
+const MISSING_STATEMENTS: &str = "checkpoint cluster import load merge refresh security";
 
 const OBJECT_KINDS: &str = "access aggregate cast collation constraint conversion data database default \
     domain event extension foreign function global group index language large local materialized operator \
@@ -103,8 +103,9 @@ impl Parser<'_> {
             "alter" => Self::alter,
             "drop" => Self::drop,
             "truncate" => Self::truncate,
-            "grant" => |parser| parser.grant("to").map(Statement::Grant),
-            "revoke" => |parser| parser.grant("from").map(Statement::Revoke),
+            "grant" => |parser| parser.grant(true),
+            "revoke" => |parser| parser.grant(false),
+            "reassign" => Self::reassign_owned,
             word if self.at_any(MISSING_STATEMENTS) => {
                 return Err(self.unsupported(word.to_uppercase()));
             }
@@ -302,7 +303,10 @@ impl Parser<'_> {
 
     pub(super) fn alter_role(&mut self) -> Result<Statement> {
         if !matches!(self.symbol_at(1), "set" | "reset") && self.symbol_at(2) != "database" {
-            return Ok(Statement::AlterRole { name: self.name()?, options: self.role_options()? });
+            return Ok(Statement::AlterRole {
+                name: self.name()?,
+                options: self.role_options(None)?,
+            });
         }
         let special = [
             ("all", WhichRole::All),
@@ -320,6 +324,8 @@ impl Parser<'_> {
         let name = self.name()?;
         if let Some(to) = self.after("rename to", Self::name)? {
             return Ok(Statement::RenameDatabase { from: name, to });
+        } else if self.eat("owner to") {
+            return self.database_owner(name);
         } else if !self.at_any("set reset") || self.at("set tablespace") {
             return Err(self.unsupported("this form of ALTER DATABASE"));
         }

@@ -30,13 +30,10 @@ set client_min_messages = debug1
 select talk()
 reset client_min_messages
 
--- Privileges that no ordinary role can use.
+-- The privilege that no ordinary role can use.
 create schema books
-refused: grant create on schema public to clerk
-refused: grant usage, create on schema books to public
-refused: grant create on schema books to chief, clerk
 refused: grant trigger on till to clerk
-refused: grant references, trigger on all tables in schema public to clerk
+refused: grant trigger on all tables in schema public to chief, clerk
 select has_schema_privilege('clerk', 'books', 'usage, create'), has_table_privilege('clerk', 'till', 'trigger')
 grant create on schema books to chief; grant all on till to clerk; revoke trigger on till from clerk
 revoke create on schema public from public

@@ -30,3 +30,13 @@ revoke update, delete, truncate on ledger.log from issuer;
 revoke update on ledger.numbers from clerk;
 revoke all on ledger.seen from issuer;
 revoke all on function ledger.lent from issuer, public;
+
+create type ledger.kind as enum ('a');
+create domain ledger.cents as int;
+alter type ledger.kind owner to issuer;
+alter domain ledger.cents owner to clerk;
+grant select (account), update (account) on ledger.cards to clerk;
+grant create on schema public to clerk;
+alter default privileges for role issuer in schema ledger grant select on tables to clerk;
+alter default privileges for role clerk revoke execute on functions from public;
+alter default privileges for role clerk grant usage on sequences to issuer;

@@ -7,3 +7,7 @@ select seqrelid::regclass::text, who, what from pg_sequence, unnest('{issuer,cle
     where has_sequence_privilege(who, seqrelid, what) order by 1, 2, 3;
 select who, has_schema_privilege(who, 'ledger', 'usage'), has_schema_privilege(who, 'ledger', 'create'),
     has_function_privilege(who, 'ledger.lent()', 'execute') from unnest('{issuer,clerk}'::text[]) who order by 1;
+select typname, pg_get_userbyid(typowner) from pg_type where typname in ('kind', 'cents') order by 1;
+select attname, attacl from pg_attribute where attrelid = 'ledger.cards'::regclass and attnum > 0 order by 1;
+select has_schema_privilege('clerk', 'public', 'create'), has_schema_privilege('issuer', 'public', 'create');
+select defaclrole::regrole::text, defaclnamespace <> 0, defaclobjtype, entry from pg_default_acl, unnest(defaclacl::text[]) entry order by 1, 2, 3, 4;

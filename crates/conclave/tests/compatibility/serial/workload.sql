@@ -117,6 +117,8 @@ DO $$ BEGIN LOCK closings IN EXCLUSIVE MODE; INSERT INTO closings SELECT :key, s
 DO $$ BEGIN LOCK notes IN SHARE MODE; INSERT INTO notes SELECT :key, sum(amount) FROM postings; END $$
 DO $$ BEGIN DROP TABLE IF EXISTS extract; CREATE TABLE extract AS SELECT id, balance FROM accounts; INSERT INTO closings SELECT -1, sum(balance) FROM extract; END $$
 TRUNCATE notes
+GRANT SELECT (id, balance), UPDATE (balance) ON accounts TO PUBLIC
+REVOKE ALL ON accounts FROM PUBLIC
 CREATE INDEX IF NOT EXISTS by_credit ON cards (credit)
 DROP INDEX IF EXISTS by_credit
 ALTER TABLE orders ALTER amount TYPE int USING (amount + :amount) % 100

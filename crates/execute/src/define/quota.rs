@@ -1,0 +1,110 @@
+//! Bounds what a role's changes of schema cost the others: how often they come, and how much of the catalog they take.
+//!
+//! Every instance keeps the whole catalog, reads each change of it, and then prepares its statements anew.
+
+use std::time::Duration;
+
+use conclave_plan::catalog::{Catalog, Object};
+use conclave_plan::stop::{Flow, fail};
+use conclave_syntax::ast::Statement;
+use conclave_value::UserType;
+
+use super::Definer;
+
+/// Between the transactions in which a role changes the schema.
+const CHANGE_INTERVAL: Duration = Duration::from_millis(20);
+/// Each object that it changes, and each byte of that, makes the next wait so much longer.
+const REST_PER_OBJECT: Duration = Duration::from_micros(200);
+const REST_PER_BYTE: Duration = Duration::from_nanos(100);
+/// Of the catalog, for what one role owns: about 8,000 small tables.
+const ROLE_BYTES_MAX: usize = 32 << 20;
+/// A process keeps every version of a type that it has met, even one that was rolled back.
+const INTERNED_BYTES_MAX: usize = 512 << 20;
+
+impl Definer<'_, '_> {
+    /// A password has a rest of its own. Who may empty another's table has been trusted with that.
+    pub(super) fn is_throttled(&self, statement: &Statement) -> bool {
+        match statement {
+            Statement::AlterRole { .. } => false,
+            Statement::Truncate { tables, .. } => tables
+                .iter()
+                .filter_map(|it| self.catalog().relation(it).ok())
+                .any(|it| self.owns(it)),
+            _ => true,
+        }
+    }
+
+    /// Must precede a change of the catalog that a role can make as often as it likes.
+    pub(super) async fn await_turn(&mut self) -> Flow<()> {
+        if !self.executor.rights().are_limited() {
+            return Ok(());
+        }
+        self.require_room_for_types()?;
+        self.executor.holding().queue_to_define(CHANGE_INTERVAL).await
+    }
+
+    /// For a commit that empties temporary tables, which changes the catalog each time.
+    pub(super) async fn await_turn_to_empty(
+        &mut self,
+        tables: &[std::sync::Arc<conclave_plan::catalog::Table>],
+    ) -> Flow<()> {
+        let is_of_role = tables
+            .iter()
+            .any(|it| self.catalog().rights_of_owner(it.grants.owner_in_charge()).are_limited());
+        match is_of_role {
+            true => self.executor.holding().queue_to_define(CHANGE_INTERVAL).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Must follow the changes that a statement has made to `before`.
+    pub(super) fn charge_for_changes(&self, before: &Catalog) -> Flow<()> {
+        let Some(role) = self.executor.rights().role() else { return Ok(()) };
+        let (catalog, engine) = (self.catalog(), self.executor.engine);
+        let changed = catalog.objects_changed_since(before);
+        if let Some(payer) = self
+            .executor
+            .work
+            .restricted_role()
+            .filter(|_| !self.executor.work.answers.is_replaying())
+        {
+            let count = catalog.changes.len().saturating_sub(before.changes.len());
+            let grown = catalog.bytes_of(&role.name).abs_diff(before.bytes_of(&role.name));
+            let bytes = changed.iter().map(Object::stored_bytes).sum::<usize>().max(grown);
+            let times = |count| u32::try_from(count).unwrap_or(u32::MAX);
+            let rest = REST_PER_OBJECT * times(count) + REST_PER_BYTE * times(bytes);
+            engine.rests().queue(payer, engine.runtime().now(), Duration::ZERO, rest);
+        }
+        // It can give objects to its groups, and to nobody else.
+        for owner in role.details.all_groups.iter().chain([&role.name]) {
+            if catalog.bytes_of(owner) > before.bytes_of(owner).max(ROLE_BYTES_MAX) {
+                let limit = ROLE_BYTES_MAX >> 20;
+                fail!(
+                    CONFIGURATION_LIMIT_EXCEEDED,
+                    "the objects of role \"{owner}\" would take more than {limit} MiB of the catalog"
+                );
+            }
+        }
+        for object in &changed {
+            if object.grants().is_none() && object.stored_bytes() > Object::TYPE_BYTES_MAX {
+                let limit = Object::TYPE_BYTES_MAX >> 10;
+                fail!(
+                    CONFIGURATION_LIMIT_EXCEEDED,
+                    "a role's type can take at most {limit} KiB of the catalog"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Each table and view has a type too.
+    fn require_room_for_types(&self) -> Flow<()> {
+        if UserType::interned_bytes() > INTERNED_BYTES_MAX {
+            fail!(
+                OUT_OF_MEMORY,
+                "this instance has met too many types, and takes no definition from a role until it is restarted"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Roles, the groups that they are in, and how much of the catalog each takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use conclave_types::codec;
+use conclave_value::Result;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Contents, Grants, Object, Oid, Securable};
+use crate::stop::fail;
+
+/// Of one role, also through other groups. A statement may have to look for a privilege in each.
+const GROUPS_MAX: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub can_log_in: bool,
+    pub is_superuser: bool,
+    pub verifier: Option<String>,
+    /// For each instance.
+    pub connection_limit: Option<u32>,
+    /// It is stored after all the rest (`store`).
+    #[serde(skip)]
+    pub can_replicate: bool,
+    /// Likewise, from level 6 on.
+    #[serde(skip)]
+    pub details: RoleDetails,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoleDetails {
+    /// It was made at level 6, and so has the `TEMPORARY` that a database grants to everyone at first.
+    pub is_recent: bool,
+    /// When its password expires, as a timestamp.
+    pub valid_until: Option<i64>,
+    /// `NOINHERIT`.
+    pub inherits_nothing: bool,
+    /// Those that it has been granted, each with whether it has the admin option.
+    pub groups: BTreeMap<String, bool>,
+    /// Those, their groups, and so on. This and the next follow from `groups`. They are stored so that a role's
+    /// rights never change unless the role does, and take no other lookup.
+    pub all_groups: BTreeSet<String>,
+    /// Those of them whose privileges it has without `SET ROLE`.
+    pub inherited: BTreeSet<String>,
+}
+
+impl Role {
+    /// One that is not in the catalog, and has only what everyone has.
+    pub fn stranger() -> Self {
+        Self {
+            oid: super::NEW_OID,
+            name: String::new(),
+            can_log_in: false,
+            is_superuser: false,
+            verifier: None,
+            connection_limit: None,
+            can_replicate: false,
+            details: RoleDetails { is_recent: true, ..RoleDetails::default() },
+        }
+    }
+
+    /// Whether it may become that role.
+    pub fn is_member_of(&self, name: &str) -> bool {
+        self.name == name || self.details.all_groups.contains(name)
+    }
+}
+
+impl Catalog {
+    /// The role's details, with what follows from its groups in this catalog.
+    pub fn details_with_groups(&self, role: &Role) -> Result<RoleDetails> {
+        let reach = |follows: fn(&Role) -> bool| {
+            let (mut found, mut unvisited) = (BTreeSet::new(), vec![role]);
+            while let Some(member) = unvisited.pop() {
+                for name in member.details.groups.keys().filter(|_| follows(member)) {
+                    if found.insert(name.clone()) {
+                        unvisited.extend(self.role(name).map(|it| &**it));
+                    }
+                }
+            }
+            found
+        };
+        let (all_groups, inherited) = (reach(|_| true), reach(|it| !it.details.inherits_nothing));
+        if all_groups.len() > GROUPS_MAX {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "a role can be a member of at most {GROUPS_MAX} roles");
+        }
+        Ok(RoleDetails { all_groups, inherited, ..role.details.clone() })
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &std::sync::Arc<Role>> {
+        self.objects().filter_map(|it| if let Object::Role(role) = it { Some(role) } else { None })
+    }
+
+    /// Roughly how much of the catalog the objects take that the role is in charge of.
+    pub fn bytes_of(&self, role: &str) -> usize {
+        self.contents.bytes_by_role.get(role).copied().unwrap_or_default()
+    }
+}
+
+impl Object {
+    /// A role's type may be no larger, since each counts as so much.
+    pub const TYPE_BYTES_MAX: usize = 32 << 10;
+    /// What indexes an object in memory, beside its definition.
+    const OVERHEAD_BYTES: usize = 1 << 10;
+
+    pub fn stored_bytes(&self) -> usize {
+        let columns = self.grants().map_or(0, |it| codec::encode(&it.columns).len());
+        codec::encode(self).len() + columns
+    }
+
+    /// The role against whose quota it counts, and as how much.
+    fn charge(&self) -> Option<(&str, usize)> {
+        let role = match self {
+            Self::Comment(comment) => comment.author.as_deref(),
+            _ => self.grants().and_then(Grants::owner_in_charge),
+        }?;
+        let is_of_type = matches!(self, Self::Acl(it) if matches!(it.on, Securable::Type(_)));
+        let trees = if let Self::Table(table) = self { table.trees().count() } else { 0 };
+        let bytes = if is_of_type { Self::TYPE_BYTES_MAX } else { self.stored_bytes() };
+        Some((role, bytes + (1 + trees) * Self::OVERHEAD_BYTES))
+    }
+}
+
+impl Contents {
+    pub(super) fn account_for(&mut self, object: &Object, is_entered: bool) {
+        let Some((role, bytes)) = object.charge() else { return };
+        let before = self.bytes_by_role.get(role).copied().unwrap_or_default();
+        match if is_entered { before + bytes } else { before.saturating_sub(bytes) } {
+            0 => _ = self.bytes_by_role.remove_mut(role),
+            after => self.bytes_by_role.insert_mut(role.to_owned(), after),
+        }
+    }
+}
