@@ -29,6 +29,9 @@ At 30 KB/s a commit waited 8.5 s. Every stamp queued behind megabytes of writes 
 
 Pages are now pinned only until their write is withdrawn, and not until it lands. A claim gives up after 8.5 s, which is the period of the few long waits that 941 saw.
 
+**Those are not all gone.** The audit's pair takes 1.5 s for each request. One strict run, on a busy machine, kept every promise, and its longest answers took 9.1 and 8.5 s, against 8.3 and 13.8 in an earlier run and a bound of 10.
+The longest time without any payment was 0.7 s, against 14 in that run. Which pages the last ones waited for was not traced. Neither pair above has been tried on real processes.
+
 ## A file that is misread
 
 Write-back deleted an off-load file whose copies both read as zeros, and with it the only copies of its pages. A test confirmed that. It now also rewrites each page that the data file lacks by its mark, and keeps the file if it cannot.
