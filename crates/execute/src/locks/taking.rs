@@ -11,6 +11,7 @@ use conclave_transaction::{Error, Lock, LockMode, Note, Tenure};
 use super::table_lock::poll_pause;
 use crate::activity::Blockage;
 use crate::executor::{Executor, interruptible};
+use crate::locks::waiting::Waiting;
 
 /// After so many attempts were lost for a draw under a noted lock, the next takes its locks first.
 const OVERTAKINGS_MAX: u32 = 6;
@@ -356,6 +357,22 @@ impl Locking<'_, '_> {
         work.can_be_rerouted() && claims.iter().filter(|it| it.is_real()).any(is_hot_elsewhere)
     }
 
+    /// A master picks a victim that can let go unseen. A survey cannot tell who that is, so such a one goes before the cycle has
+    /// lasted. It does so only once, since the cycle may rest on locks that its session keeps.
+    fn gives_way(&self, wait: &Waiting, locker: &Locker, manner: Manner) -> bool {
+        let (work, runtime) = (&*self.executor.work, self.executor.engine.runtime());
+        let is_unseen = manner.may_yield && !work.locks.are_told && work.history.is_replayable;
+        let gives_way = wait.is_in_true_cycle
+            && is_unseen
+            && !work.locks.has_yielded
+            && locker.has_untold()
+            && !runtime.planted(Bug("SurveysIgnoreWhoCanGiveWay"));
+        if gives_way {
+            runtime.probe("sql: gave way in a cycle that no master saw");
+        }
+        gives_way
+    }
+
     async fn await_locks(
         &mut self,
         locker: &Locker,
@@ -384,7 +401,7 @@ impl Locking<'_, '_> {
                 if identity.locks.is_empty() && self.belongs_on_hub(claims) {
                     return Err(Stop::Retry(RetryCause::HomeMoved));
                 }
-                if self.is_deadlocked(&mut wait).await? {
+                if self.is_deadlocked(&mut wait).await? || self.gives_way(&wait, locker, manner) {
                     return Ok(Err(Refusal::Deadlock));
                 }
                 is_lost |= wait.is_in_cycle() && self.executor.holding().yield_table_locks();

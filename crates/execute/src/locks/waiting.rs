@@ -27,6 +27,8 @@ pub(crate) struct Waiting {
     suspected: Option<(Cycle, Instant)>,
     /// It waits only for its turn, and those before it wait for this session.
     pub may_jump_queue: bool,
+    /// Two surveys have shown the same cycle, and only somebody's letting go will end it.
+    pub is_in_true_cycle: bool,
 }
 
 impl Waiting {
@@ -49,6 +51,7 @@ impl Locking<'_, '_> {
             next_check: started + CHECK_INTERVAL,
             suspected: None,
             may_jump_queue: false,
+            is_in_true_cycle: false,
         }
     }
 
@@ -106,6 +109,7 @@ impl Locking<'_, '_> {
     /// Returns whether there is one that has lasted, and that this session must break.
     async fn look_for_cycle(&mut self, wait: &mut Waiting) -> Flow<bool> {
         let (engine, suspected) = (self.executor.engine, wait.suspected.take());
+        wait.is_in_true_cycle = false;
         let Some(cycle) = find_cycle(engine, self.executor.identity()?.pid()).await else {
             return Ok(false);
         };
@@ -119,6 +123,7 @@ impl Locking<'_, '_> {
         let has_lasted = since.is_some_and(|at| now - at >= limit);
         let (must_break, is_of_turns) = (cycle.is_mine && has_lasted, cycle.is_of_turns);
         wait.may_jump_queue |= must_break && is_of_turns;
+        wait.is_in_true_cycle = since.is_some() && !is_of_turns && !cycle.has_leftovers;
         wait.suspected = Some((cycle, since.unwrap_or(now)));
         Ok(must_break && !is_of_turns)
     }

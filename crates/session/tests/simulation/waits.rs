@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use conclave_runtime::Bug;
 use conclave_session::{Disconnected, Request};
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{World, catch_bug_by, simulate};
 use futures::future::{join, join_all, join3};
 
 use crate::connection::{Connection, Outcome};
@@ -49,6 +50,35 @@ fn a_deadlock_of_any_locks_ends_one_transaction_within_two_seconds() {
             assert_eq!(errors, ["40P01"], "{first}, {second}");
         });
     }
+}
+
+/// A session's lock hides the cycle from the masters, as would a second master. The whole transaction waits for a row, and so has the lowest rank.
+async fn meet_in_a_cycle_that_only_a_survey_finds(world: World) {
+    let (cluster, mut a, mut b) = pair(&world).await;
+    let mut whole = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+    a.run(TABLES).await;
+    a.run("BEGIN; SELECT FROM rows WHERE id = 1 FOR UPDATE").await;
+    b.run("SELECT pg_advisory_lock(1)").await;
+    b.run("BEGIN; LOCK u").await;
+    let of_whole = "DO 'BEGIN PERFORM pg_advisory_xact_lock(2); PERFORM pg_sleep(0.05);
+        PERFORM FROM rows WHERE id = 1 FOR UPDATE; END'";
+    let of_b = async {
+        let outcome = later(&world, 200, &mut b, "SELECT pg_advisory_xact_lock(2)").await;
+        b.run("ROLLBACK").await;
+        b.run("SELECT pg_advisory_unlock(1)").await;
+        outcome
+    };
+    let of_a = later(&world, 200, &mut a, "SELECT pg_advisory_xact_lock(1); COMMIT");
+    let outcomes = join3(whole.query(of_whole), of_a, of_b);
+    let errors = Vec::from_iter(<[_; 3]>::from(outcomes.await).into_iter().filter_map(Result::err));
+    assert!(errors.is_empty(), "somebody has failed with {errors:?}");
+}
+
+#[test]
+fn one_who_can_let_go_unseen_gives_way_also_in_a_cycle_that_no_master_sees() {
+    let test = meet_in_a_cycle_that_only_a_survey_finds;
+    simulate(0..8, test).assert_reached(&["sql: gave way in a cycle that no master saw"]);
+    catch_bug_by(Bug("SurveysIgnoreWhoCanGiveWay"), &["40P01"], 0..4, test);
 }
 
 #[test]
