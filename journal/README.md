@@ -1059,6 +1059,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
 - [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
 - [1102. Freed pages stay with their home](decisions/1102-freed-pages-stay-with-their-home.md)
+- [1103. The log's wait was not shortened](decisions/1103-the-logs-wait-was-not-shortened.md)
 - [933. Inserts that are deferred with their updates](decisions/933-deferred-inserts.md)
 - [940. Repairs leave the heir's link to the payments](decisions/940-repairs-leave-the-link-to-payments.md)
 - [941. A slow pair's pages are off-loaded](decisions/941-a-slow-pairs-pages-are-off-loaded.md)
@@ -1111,6 +1112,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of spills, repair, checks and loads](checks/independent-review-of-scale-0.6.0.md)
 - [An independent review of open transactions: early proofs and intents](checks/review-of-open-transactions.md)
 - [Changed tests of 0.6.0: sustained writes](checks/changed-tests-0.6.0-writes.md)
+- [Changed tests of 0.6.0: homes and locks](checks/changed-tests-0.6.0-homes.md)
 - [An independent review: the record, and the roll from 0.5.0](checks/record-and-roll-of-0.6.0.md)
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)

@@ -34,5 +34,18 @@ The books were verified in the first new run. The new build also had [entry 1102
 | data disks' µs | 29, 37, 27 | 11, 13, 10 |
 | bytes between instances | 154, 203, 173 | 38, 39, 39 |
 
+With 32 ledgers and 512 calls in flight for each instance, through flushes, on the same 8 cores (one run of 12 s each, books verified):
+
+| for each payment | 4 instances | 16 |
+|---|---|---|
+| the busiest home's share | 27% | 7% |
+| pages moved; reads of runs | 0.000; 0.006 | 0.006; 0.005 |
+| bytes; packets between instances | 39; 0.04 | 67; 0.15 |
+| bytes to data disks; to each vote disk | 1,480; 212 | 1,320; 284 |
+| writes of logs | 0.018 | 0.031 |
+| instances' µs | 31 | 63 |
+
+So no count grows but those of small batches: each of the sixteen had a seventh of the rate. About a quarter of their time was heartbeats, in a profile of *tenants*. Only separate machines can show the rate.
+
 **What stands in the way:** checkpoints write a page for every four payments, before and after, which is 2,000 of the 3,800 bytes that a home sends. The logs of all homes share one `redo_target`, and each has its own changed pages.
 Transactions that are no chains, and chains that take their predictions along, are still looked ahead for by their origins.

@@ -35,5 +35,12 @@ Two instances that are both busy on cold rows of one table, and draw under locks
 `DELETE … WHERE (a, b) IN (SELECT … LIMIT n)` scanned the whole table, since only a subquery of one column gave a scan its keys. It took 175 ms for 5,000 rows, and the table's leaves from their home.
 Now the subquery's later columns are paired with its first, as those of a written list of rows are.
 
-**Taken back** by 105251bf. With it, a writer beside a migration got 40P01 in seeds 11 and 167 of 200 (`neither_writers_nor_other_migrations_starve_a_migration_or_fail_it`), each just after a change of a master.
-The migration should have given way. Why it did not was not traced, so this change may only have exposed the fault. Its code is 5607140c.
+## Taken back, and brought back
+
+With it, a writer beside a migration got 40P01 in seeds 11 and 167 of 200 (`neither_writers_nor_other_migrations_starve_a_migration_or_fail_it`), so 105251bf took it back, and the early move of sequences with it.
+
+**It had only exposed a fault.** The table's locks and its sequence's now had different masters, so neither saw the cycle. A master picks a victim that can let go unseen, which is the migration.
+The survey that finds all other cycles picks by the kind of wait and the pid, and so failed the writer. Several homes, or a session's advisory lock, could do the same, against what the manual says.
+
+A survey's answers cannot get another field. So whoever can let go unseen now does that when it has seen the same cycle twice, which is before anybody's 0.8 s are over. It does so once: if the cycle
+rests on its session's locks, letting go does not help, and each new wait would start the others' time afresh. One that has given way before is still ranked like any other.

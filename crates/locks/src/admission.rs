@@ -135,8 +135,10 @@ impl Slots {
             return LockVerdict::Overtaken;
         }
         let mut own = SmallVec::<[_; 8]>::new();
-        for Note { lock, mode, .. } in notes.pending().filter(|it| is_counted(it)) {
-            if self.served(Domain::of(lock)).is_some() {
+        for note @ Note { lock, mode, .. } in notes.pending() {
+            let Some(domain) = self.served(Domain::of(lock)) else { continue };
+            domain.count_note();
+            if is_counted(note) {
                 let slot = slot_of(lock);
                 self.count_ending(slot, *mode);
                 own.push((slot, *mode));

@@ -12,6 +12,7 @@
 //! | `slots`, `admission` | what a commit looks at under its latches, and draws under noted locks |
 //! | `ledger`, `locker` | what one owner has and asks for, and handing that to its origin |
 //! | `service`, `message` | one member's part: terms, messages and upkeep |
+//! | `demand` | whether a domain belongs at its home, or with its sole user |
 //! | `survey` | who holds what and who waits for whom, for people and for finding deadlocks |
 //!
 //! # Invariants
@@ -32,6 +33,7 @@
 
 mod admission;
 mod claim;
+mod demand;
 mod ledger;
 mod locker;
 mod message;

@@ -7,13 +7,14 @@ use conclave_masters::{Kind, Masters, Mastership, Service, Term};
 use conclave_pages::{Clock, Reading};
 use conclave_runtime::{Bug, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
-use conclave_types::{HashMap, HashSet, Member};
+use conclave_types::{HashMap, HashSet, Level, Member};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::Blockade;
 use crate::admission::Check;
 use crate::claim::{Claim, Domain, Manner, Owner};
+use crate::demand::Demand;
 use crate::ledger::Ledger;
 use crate::message::{Message, Terms};
 use crate::slots::{Digest, Mastered};
@@ -51,6 +52,8 @@ pub(crate) struct State {
     pub table: Table,
     /// The domains that are not vacant.
     pub masters: HashMap<Domain, Master>,
+    /// Of those that are served here.
+    demands: HashMap<Domain, Demand>,
     pub ledgers: HashMap<u64, Ledger>,
     /// Each is dropped unsent if its domain gets a new term first.
     pub receipts: HashMap<u64, (Domain, oneshot::Sender<()>)>,
@@ -164,6 +167,9 @@ impl Shared {
             master.serves_here && terms.contains(&(domain, master.term))
         };
         if let count @ 1.. = claims.iter().take_while(is_served).count() {
+            for run in claims[..count].chunk_by(|one, next| one.domain() == next.domain()) {
+                state.demands.entry(run[0].domain()).or_default().count(owner.keeper, 1);
+            }
             let since =
                 Instant::from_nanos(now.as_nanos().saturating_sub(waited.as_nanos() as u64));
             state.table.acquire(owner, request, &claims[..count], manner, since);
@@ -264,14 +270,24 @@ impl Shared {
         }
     }
 
-    /// Vacates the idle domains, and sends the others after their homes.
+    /// Vacates the idle domains, and sends the others after their homes or their users.
     fn review_domains(&self) {
         let now = self.runtime.now();
         let is_hasty = self.runtime.buggify("locks: vacate a domain as soon as it is free");
+        // An earlier release would send a domain straight back.
+        let may_leave_home = self.database.membership().look_at_view(|view| view.level)
+            >= Level::V0_6
+            && !self.runtime.planted(Bug("LocksStayAtHome"));
         let state = &mut *self.state.lock();
         let in_use = state.table.domains_in_use();
         for (&domain, master) in state.masters.iter_mut().filter(|it| it.1.serves_here) {
-            let is_watched = self.digest.slots().served(domain).is_some_and(Mastered::take_watch);
+            let take = |it: &Mastered| (it.take_watch(), it.take_notes());
+            let (is_watched, notes) =
+                self.digest.slots().served(domain).map(take).unwrap_or_default();
+            let (demand, home) = (state.demands.entry(domain).or_default(), self.heir(domain));
+            demand.count(self.me, notes);
+            let next =
+                Some(demand.review(self.me, home)).filter(|_| may_leave_home).unwrap_or(home);
             let is_used = is_watched || in_use.contains(&domain);
             if is_used {
                 master.used_at = now;
@@ -281,11 +297,12 @@ impl Shared {
                 self.runtime.probe("locks: vacated an idle domain");
                 master.serves_here = false;
                 self.masters.vacate(domain, master.term);
-            } else if let home = self.heir(domain)
-                && home != self.me
-            {
-                self.runtime.probe("locks: a domain followed its home");
-                self.masters.hand_over(domain, master.term, home);
+            } else if next != self.me {
+                self.runtime.probe(match next == home {
+                    true => "locks: a domain followed its home",
+                    false => "locks: a domain went to its sole user",
+                });
+                self.masters.hand_over(domain, master.term, next);
             }
         }
     }
@@ -322,6 +339,7 @@ impl Service for Shared {
                 self.digest.taken.remove(domain);
             }
             state.table.drop_domain(domain);
+            state.demands.remove(&domain);
             state.receipts.retain(|_, receipt| receipt.0 != domain);
             for ledger in state.ledgers.values_mut() {
                 ledger.ask_again_in(domain);

@@ -16,6 +16,7 @@ use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteG
 use rustc_hash::FxBuildHasher;
 
 use crate::claim::{Domain, Modes, modes_in};
+use crate::demand::MANY;
 
 const SLOTS_OF_A_KIND: usize = 1 << 14;
 /// All gates share the last slot.
@@ -90,6 +91,8 @@ pub(crate) struct Mastered {
     is_served_here: bool,
     /// Whether a value has lately been drawn under one of its locks.
     is_watched: AtomicBool,
+    /// How many of its locks this member's commits have lately noted, up to about [`MANY`].
+    notes: AtomicU32,
 }
 
 impl Mastered {
@@ -103,6 +106,17 @@ impl Mastered {
     /// Whether there has been one since the last call.
     pub fn take_watch(&self) -> bool {
         self.is_watched.swap(false, Relaxed)
+    }
+
+    /// It seldom writes either.
+    pub fn count_note(&self) {
+        if self.notes.load(Relaxed) < MANY {
+            self.notes.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn take_notes(&self) -> u32 {
+        self.notes.swap(0, Relaxed)
     }
 }
 

@@ -160,7 +160,13 @@ impl Master {
             request.definition.cache > 1 && matches!(request.action, Action::Draw { .. });
         match from == self.database.me() {
             true => state.own_requests += 1,
-            false => *state.requests.entry(from).or_default() += 1,
+            false => {
+                let requests = state.requests.entry(from).or_default();
+                *requests += 1;
+                if requests.is_multiple_of(REQUESTS_TO_MOVE) {
+                    self.wake.notify_one();
+                }
+            }
         }
         match (request.action, request.pause) {
             (Action::Draw { .. } | Action::Look, Some((pause, length)))
@@ -204,7 +210,7 @@ impl Master {
     async fn run(self: Arc<Self>) {
         let (mut review_at, mut idle_reviews) = (self.runtime().now() + REVIEW_INTERVAL, 0);
         while self.stage.get() == Stage::Serving {
-            if self.runtime().now() >= review_at {
+            if self.runtime().now() >= review_at || self.is_wanted_at_home() {
                 idle_reviews = if self.review().await { 0 } else { idle_reviews + 1 };
                 if idle_reviews >= IDLE_REVIEWS_MAX {
                     self.masters.vacate(self.tree, self.term);
@@ -334,6 +340,15 @@ impl Master {
         let mut state = self.state.lock();
         state.to_raise_ahead = None;
         state.queue.drain(..).for_each(|waiter| self.reply(&waiter, Err(error.clone())));
+    }
+
+    /// Whoever draws first becomes the master, and that is seldom the home to which the work is about to be sent. There each
+    /// draw would wait with a busy row, so the next review is too late.
+    fn is_wanted_at_home(&self) -> bool {
+        let (home, state) = (self.database.home_to_be(self.tree), self.state.lock());
+        let total = state.own_requests + state.requests.values().sum::<u64>();
+        state.requests.get(&home).is_some_and(|&it| it >= REQUESTS_TO_MOVE && 2 * it >= total)
+            && !self.runtime().planted(Bug("SequenceAwaitsReview"))
     }
 
     /// Follows the traffic, or else stores the exact place. Returns whether there was any traffic.

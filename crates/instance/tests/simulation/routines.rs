@@ -346,6 +346,8 @@ fn a_purge_of_thousands_of_rows_takes_no_leaves_from_their_home() {
                 "DELETE FROM transfers0 WHERE client = -1 AND number < -8000",
                 "DELETE FROM transfers0 WHERE client = (SELECT -1) AND number IN
                      (SELECT number FROM transfers0 WHERE client = -1 ORDER BY number LIMIT 3000)",
+                "DELETE FROM transfers0 WHERE (client, number) IN
+                     (SELECT client, number FROM transfers0 WHERE client = -1 ORDER BY number LIMIT 3000)",
             ] {
                 assert_eq!(ask(&mut connection, purge).await.error, None);
             }
@@ -353,8 +355,54 @@ fn a_purge_of_thousands_of_rows_takes_no_leaves_from_their_home() {
         let [_, pages] = rise(&house.cluster, purges, commits_and_pages).await;
         assert!(pages < 10, "{pages} pages have moved");
         let left = ask(&mut connection, "SELECT count(*) FROM transfers0 WHERE client = -1").await;
-        assert_eq!(left.results, [[[5000]]]);
+        assert_eq!(left.results, [[[2000]]]);
         house.close(clients).await;
     })
     .assert_reached(&["sql: a hub went on with a long writer"]);
+}
+
+/// How many draws make their locks real, once payments are steady through these `instances`.
+async fn real_locks(cluster: &SimulatedCluster, instances: &[u16], payment: &str) -> u64 {
+    let (world, is_closed) = (&cluster.world, Watched::<bool>::default());
+    let pay = async |&instance: &u16| {
+        let mut connection = connect(cluster, instance).await.unwrap();
+        while !is_closed.get() {
+            let account = world.random_in(1..4).to_string();
+            assert_eq!(ask(&mut connection, &payment.replace('#', &account)).await.error, None);
+            world.sleep(10 * MILLISECOND).await;
+        }
+    };
+    let watch = async {
+        let count = || world.probe_count("sql: a draw made its locks real");
+        world.sleep(3 * SECOND).await;
+        let before = count();
+        world.sleep(3 * SECOND).await;
+        is_closed.set(true);
+        count() - before
+    };
+    tokio::join!(join_all(instances.iter().map(pay)), watch).1
+}
+
+async fn locks_follow_their_users(world: World) {
+    let cluster = start(&world, None).await;
+    let schema = "CREATE TABLE accounts (id bigint PRIMARY KEY);
+         CREATE TABLE entries (account bigint, number bigserial, PRIMARY KEY (account, number));
+         INSERT INTO accounts VALUES (1), (2), (3)";
+    assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), schema).await.error, None);
+    let payment = match world.seed() % 2 {
+        0 => "SELECT id FROM accounts WHERE id = # FOR UPDATE; INSERT INTO entries VALUES (#)",
+        _ => "SELECT 1 FROM pg_advisory_xact_lock(#); INSERT INTO entries VALUES (#)",
+    };
+    for instances in [[1; 3], [2; 3], [3; 3], [1, 2, 3]] {
+        let count = real_locks(&cluster, &instances, payment).await;
+        assert_eq!(count, 0, "locks are taken by messages, through {instances:?}");
+    }
+}
+
+#[test]
+fn the_locks_of_a_ledger_that_one_instance_has_to_itself_are_kept_there() {
+    simulate(0..6, locks_follow_their_users)
+        .assert_reached(&["locks: a domain went to its sole user"]);
+    let symptoms = ["locks are taken by messages"];
+    catch_bug_by(Bug("LocksStayAtHome"), &symptoms, 0..2, locks_follow_their_users);
 }

@@ -4,6 +4,7 @@ use conclave_runtime::Bug;
 use conclave_sequences::{Definition, Error, Place, Sequences};
 use conclave_simulator::{Probe, World, catch_bug_by, simulate};
 use conclave_transaction::testing::Cluster;
+use futures::future::join_all;
 
 use crate::{MILLISECOND, Node, SECOND, start};
 
@@ -43,6 +44,34 @@ fn only_the_death_of_a_busy_master_leaves_a_gap() {
         cluster.node(2).kill();
         assert_eq!(Some(next(&a, &definition).await), due.next());
     });
+}
+
+async fn draw_at_home_after_another(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let (cluster, definition) = start(&world).await;
+    let all = all_of(&cluster).await;
+    let home = usize::from(cluster.life(1).unwrap().layers.database.hub_to_be().node.0) - 1;
+    let (home, other) = (&all[home], &all[(home + 1) % all.len()]);
+    assert_eq!(next(other, &definition).await, 1);
+    let mut values = join_all((0..60).map(|_| next(home, &definition))).await;
+    // The master may first have to raise its ceiling. Its next review is much later.
+    world.sleep(50 * MILLISECOND).await;
+    assert!(world.probe_count("sequences: followed the traffic") > 0, "its home must still ask");
+    world.until(SECOND, || home.is_mastered_here(definition.tree)).await;
+    values.sort_unstable();
+    values.push(next(home, &definition).await);
+    assert_eq!(values, Vec::from_iter(2..=62));
+}
+
+#[test]
+fn a_sequence_goes_to_its_busy_home_at_once_and_without_a_gap() {
+    simulate(0..4, draw_at_home_after_another);
+    catch_bug_by(
+        Bug("SequenceAwaitsReview"),
+        &["must still ask"],
+        0..4,
+        draw_at_home_after_another,
+    );
 }
 
 #[test]

@@ -546,7 +546,7 @@ fn a_crowd_that_is_first_to_draw_under_a_lock_takes_no_real_ones() {
 fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
     const POST: &str = "UPDATE t SET n = n + 1 WHERE id = 1;
         INSERT INTO entries SELECT n FROM t WHERE id = 1";
-    simulate(0..4, |world| async move {
+    simulate(0..64, |world| async move {
         world.configure(|settings| settings.buggify = false);
         let cluster = start(&world, 3).await;
         world.sleep(Duration::from_secs(2)).await;

@@ -94,9 +94,10 @@ fn neither_writers_nor_other_migrations_starve_a_migration_or_fail_it() {
     };
     // In the last three a writer that was being routed anew has stopped at a hot leaf, with 40001.
     let seeds = (0..24).chain([202, 229, 374]);
-    simulate(seeds.clone(), test)
+    simulate(seeds, test)
         .assert_reached(&["sql: a migration outwaited the writers of a sequence's table"]);
-    let failure = catch_bug(Bug("WatchForHotLeavesOutlastsRun"), seeds, test);
+    // About one history in a hundred comes to that, and the search ends at the first.
+    let failure = catch_bug(Bug("WatchForHotLeavesOutlastsRun"), 0..1500, test);
     assert!(failure.contains("no attempt would follow"), "{failure}");
 }
 
