@@ -92,6 +92,26 @@ fn open_transactions_outlive_the_pause_and_the_death_of_their_hub() {
     assert!(verdict.findings.is_empty());
 }
 
+fn round_of_lent_sessions(faults: &[Fault]) -> Round {
+    let mut round = Round { placement: Placement::OnHub, ..Round::new(faults) };
+    round.load.trades = &[Trade::Stamps];
+    round
+}
+
+#[test]
+fn lent_sessions_outlive_the_pause_and_the_death_of_their_hub() {
+    let verdict = run(&round_of_lent_sessions(&[Fault::PauseHub, Fault::KillHub].repeat(2)));
+    println!("{verdict}");
+    assert!(verdict.findings.is_empty());
+}
+
+#[test]
+#[ignore = "`make audit` runs it"]
+fn a_hub_that_mixes_up_lent_sessions_is_caught() {
+    let round = round_of_lent_sessions(&[Fault::KillHub]);
+    assert_caught_in(&round, Bug("WorkerKeepsSession"), Claim::Serializable);
+}
+
 #[test]
 fn what_real_drivers_tell_their_applications_is_true() {
     let mut round =

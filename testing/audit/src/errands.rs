@@ -65,6 +65,8 @@ pub enum Trade {
     Instalments,
     /// psycopg and JDBC use savepoints, row limits and prepared statements
     Drivers,
+    /// Rows are stamped with their session's user and settings, and their transaction's identifier
+    Stamps,
 }
 
 impl Trade {
@@ -84,7 +86,7 @@ impl Trade {
             Self::Guards => Claim::Triggers,
             Self::Claims | Self::Registers => Claim::Exclusive,
             Self::Scripts | Self::Savepoints | Self::Drivers => Claim::Once,
-            Self::Cursors => Claim::Serializable,
+            Self::Cursors | Self::Stamps => Claim::Serializable,
             Self::Overseers => Claim::Shown,
             Self::Intruders | Self::Successors => Claim::Rights,
             Self::Strays => Claim::Named,

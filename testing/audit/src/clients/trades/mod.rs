@@ -17,6 +17,7 @@ mod retirements;
 mod roles;
 mod savepoints;
 mod sessions;
+mod stamps;
 mod strays;
 
 use std::sync::Arc;
@@ -74,6 +75,7 @@ fn charter(trade: Trade) -> Charter {
         Trade::Bulletins => bulletins::BULLETINS,
         Trade::Instalments => instalments::INSTALMENTS,
         Trade::Drivers => drivers::DRIVERS,
+        Trade::Stamps => stamps::STAMPS,
         Trade::Strays => strays::STRAYS,
         Trade::Documents => Charter {
             setup: "",
