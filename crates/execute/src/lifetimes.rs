@@ -24,6 +24,8 @@ pub struct Request {
     pub is_interactive: bool,
     /// How long it may wait for a row, if it is another instance's.
     pub patience: Duration,
+    /// Present if it is another instance's, unless it is a call of a chain.
+    pub forwarded: Option<conclave_routing::Interruption>,
     /// If it is another instance's, that does not know how long it may wait in all.
     pub has_set_lock_timeout: bool,
     /// It is a call of a chain, so the answers of others may wait for it.

@@ -45,8 +45,8 @@ mod settings;
 mod testing;
 
 pub use forward::{
-    Chain, Forwarded, GROUP_CALLS, Outcome, Pauses, Pressure, Refusal, RequestId, Standing, Terms,
-    Worker,
+    Chain, Forwarded, GROUP_CALLS, Interruption, Outcome, Pauses, Pressure, Refusal, RequestId,
+    Standing, Terms, Worker,
 };
 pub use placement::{PlacedGroup, Restraint};
 pub use proposal::{Proposed, ProposedLocks, Verdict};

@@ -26,7 +26,7 @@ const TICKS_OF_SHORT_REQUEST: u32 = 128;
 pub(crate) const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Nothing can cancel forwarded work, so it goes back to its origin after this long.
+/// Forwarded work goes back to its origin after this long, since that stops waiting after a few seconds.
 const LONGEST_ON_HUB: Duration = Duration::from_secs(1);
 /// A hub keeps a long writer that has so much of reads and writes for each of its pauses.
 const BYTES_OF_PROGRESS: usize = 4 << 10;
@@ -146,6 +146,10 @@ impl<'a> Executor<'a> {
         (self.pacing.ticks, self.pacing.effort_since_pause) = (0, 0);
         self.work.weigh(self.engine, self.depth + self.work.nesting)?;
         self.engine.runtime().yield_now().await;
+        if self.work.request.forwarded.is_some_and(|it| self.engine.router().is_interrupted(it)) {
+            self.engine.runtime().probe("sql: a hub gave long work back for a cancel or a timeout");
+            return Err(Stop::declined(Decline::TooLong));
+        }
         Ok(())
     }
 

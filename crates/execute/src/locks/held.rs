@@ -31,6 +31,8 @@ pub struct TransactionLocks {
     pub principal: Option<u64>,
     /// Its client knows of some lock.
     pub are_told: bool,
+    /// On a hub: a wait has been put off, so its locker may still be in a queue.
+    pub is_put_off: bool,
     /// On a hub: the wait that has been put off is that of its `COMMIT`.
     pub is_queued_to_commit: bool,
     /// Once it may hold a row, it must not rest with it.

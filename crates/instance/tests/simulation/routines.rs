@@ -9,8 +9,9 @@ use std::time::Duration;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stack};
 use conclave_runtime::{Bug, Task, Watched};
-use conclave_simulator::{World, catch_bug_by, simulate};
-use futures::future::join_all;
+use conclave_simulator::{Probe, World, catch_bug_by, simulate};
+use futures::future::{join, join_all};
+use tokio::io::AsyncWriteExt;
 
 use crate::connection::{DRAINED, Statement};
 use crate::drains::{ask, code, connect};
@@ -405,4 +406,61 @@ fn the_locks_of_a_ledger_that_one_instance_has_to_itself_are_kept_there() {
         .assert_reached(&["locks: a domain went to its sole user"]);
     let symptoms = ["locks are taken by messages"];
     catch_bug_by(Bug("LocksStayAtHome"), &symptoms, 0..2, locks_follow_their_users);
+}
+
+/// The hub stands still for 40 ms in the middle of a purge, as if that had computed for so long.
+async fn interrupt_a_purge(world: World) {
+    const PROBE: Probe = Probe("sql: a hub went on with a long writer");
+    let (house, clients) = House::open(&world, Drawn::from(&world)).await;
+    world.sleep(3 * SECOND).await;
+    let hub = house.cluster.stack(1).unwrap().router.statistics().hub.unwrap().node.0;
+    let old = "INSERT INTO transfers0 SELECT -1, n, 0, 0 FROM generate_series(-12000, -1) n";
+    assert_eq!(ask(&mut connect(&house.cluster, hub).await.unwrap(), old).await.error, None);
+    let origin = 1 + hub % INSTANCES;
+    let mut connection = connect(&house.cluster, origin).await.unwrap();
+    let (is_armed, key) = (Watched::new(false), connection.cancel_key.clone());
+    let trap = is_armed.clone();
+    world.observe(move |origin, probe: &Probe| {
+        if *probe == PROBE && trap.update(std::mem::take) {
+            origin.process.pause();
+        }
+    });
+    for timeout in [30, 0] {
+        let set = format!("SET statement_timeout = {timeout}");
+        assert_eq!(ask(&mut connection, &set).await.error, None);
+        is_armed.set(true);
+        let interrupt = async {
+            world.within(PATIENCE, is_armed.wait_until(|it| !it)).await;
+            if timeout == 0 {
+                let address = house.cluster.deployment.config.instances[usize::from(origin) - 1]
+                    .sql
+                    .to_string();
+                let mut stream = world.runtime().connect(&address).await.unwrap();
+                stream
+                    .write_all(&[&[0, 0, 0, 16, 4, 210, 22, 46], &key[..]].concat())
+                    .await
+                    .unwrap();
+            }
+            world.sleep(40 * MILLISECOND).await;
+            house.cluster.node(hub).resume();
+        };
+        let purge = ask(&mut connection, "DELETE FROM transfers0 WHERE client = -1");
+        let answer = join(purge, interrupt).await.0;
+        assert_eq!(code(&answer), Some("57014"), "the purge outlasted its interruption");
+    }
+    let left = ask(&mut connection, "SELECT count(*) FROM transfers0 WHERE client = -1").await;
+    assert_eq!(left.results, [[[12_000]]]);
+    house.close(clients).await;
+}
+
+#[test]
+fn a_long_writer_on_a_hub_heeds_its_timeout_and_a_cancel() {
+    simulate(0..3, interrupt_a_purge)
+        .assert_reached(&["sql: a hub gave long work back for a cancel or a timeout"]);
+}
+
+#[test]
+fn a_hub_that_hears_of_interruptions_late_is_caught() {
+    let bug = Bug("HubHearsOfInterruptionsLate");
+    catch_bug_by(bug, &["the purge outlasted its interruption"], 0..3, interrupt_a_purge);
 }

@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+pub use self::cancels::Interruption;
 use self::chain::Answers;
 pub use self::chain::{Chain, Outcome};
 use self::inbox::{Inbox, SHORT_QUEUE};

@@ -21,7 +21,7 @@ use super::{CALLS_MAX, CALLS_MIN, Chain};
 use crate::counting::{Shares, rows_of};
 use crate::failure::is_interruption;
 use crate::forward::message::Reply;
-use crate::forward::{Halt, keeping_locks, time_left_for_hub};
+use crate::forward::{CANCEL_LAG, Halt, keeping_locks, time_left_for_hub};
 use crate::step::{Sent, result_fields};
 use crate::{Session, State};
 
@@ -142,7 +142,8 @@ impl Session {
             *outcome = reply.await;
             outcome.failure.clone().map_or(Ok(()), Err)
         };
-        Ok(keeping_locks(engine, (locker.as_ref(), identity), chain.home, reply).await?)
+        Ok(keeping_locks(engine, (locker.as_ref(), identity), (chain.home, CANCEL_LAG), reply)
+            .await?)
     }
 
     /// Passes on the answers, which have taken so much `time`. Returns how many there are, and what the hub has said of the next call.

@@ -8,7 +8,7 @@ use conclave_plan::stop::Flow;
 use conclave_routing::{ProposedLocks, Verdict};
 use conclave_transaction::{Error, Transaction};
 
-use super::doubt::keeping_locks;
+use super::doubt::{CANCEL_LAG, keeping_locks};
 use super::origin::go_on_queueing;
 
 /// Has the owner confirm or commit a batch. Returns false if that is left to be done here.
@@ -54,8 +54,13 @@ async fn ask_for_verdict(
     };
     loop {
         let propose = pin!(router.propose(&mut work.transaction, &proposed));
-        match keeping_locks(engine, (locker.filter(|_| commits), identity), proposed.owner, propose)
-            .await
+        match keeping_locks(
+            engine,
+            (locker.filter(|_| commits), identity),
+            (proposed.owner, CANCEL_LAG),
+            propose,
+        )
+        .await
         {
             Ok(Verdict::Queued) => {
                 engine.runtime().probe("sql: a batch is still queued on the hub");

@@ -19,8 +19,11 @@ use conclave_types::{Member, codec};
 use super::message::Message;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A cancel is passed on to a hub after so long, and that looks for one as often.
-pub(super) const CANCEL_LAG: Duration = Duration::from_millis(100);
+/// The cancel of a chain is passed on to its hub after so long, since its calls are short unless they wait. A hub looks
+/// for one as often while work waits.
+pub(crate) const CANCEL_LAG: Duration = Duration::from_millis(100);
+/// The same for other work, which may compute for long. A usual commit is answered sooner.
+const CANCEL_LAG_OF_STATEMENTS: Duration = Duration::from_millis(2);
 
 /// Forwards a request that may commit.
 #[inline]
@@ -31,7 +34,8 @@ pub(super) async fn forward_commit(
     (request, terms): (&[u8], Terms),
 ) -> Result<Bytes> {
     let forward = pin!(engine.router().forward(&mut work.transaction, hub, request, terms));
-    keeping_locks(engine, (work.locks.locker(), identity), hub, forward).await
+    keeping_locks(engine, (work.locks.locker(), identity), (hub, CANCEL_LAG_OF_STATEMENTS), forward)
+        .await
 }
 
 /// Awaits the `reply` to anything that `hub` may commit.
@@ -39,7 +43,7 @@ pub(super) async fn forward_commit(
 pub(crate) async fn keeping_locks<T>(
     engine: &Engine,
     (locker, identity): (Option<&Arc<Locker>>, &Identity),
-    hub: Member,
+    (hub, cancel_lag): (Member, Duration),
     reply: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let locker = locker.filter(|_| !engine.runtime().planted(Bug("LocksReleasedInDoubt")));
@@ -53,7 +57,7 @@ pub(crate) async fn keeping_locks<T>(
     let reply = tokio::select! {
         biased;
         reply = &mut reply => reply,
-        () = identity.canceller.cancelled() => Box::pin(after_cancel(engine, identity, hub, reply)).await,
+        () = identity.canceller.cancelled() => Box::pin(after_cancel(engine, identity, (hub, cancel_lag), reply)).await,
     };
     doubt.take_if(|_| !matches!(reply, Err(Error::Unknown)));
     reply
@@ -63,10 +67,10 @@ pub(crate) async fn keeping_locks<T>(
 async fn after_cancel<F: Future + Unpin>(
     engine: &Engine,
     identity: &Identity,
-    hub: Member,
+    (hub, lag): (Member, Duration),
     mut reply: F,
 ) -> F::Output {
-    if let Ok(reply) = engine.runtime().timeout(CANCEL_LAG, &mut reply).await {
+    if let Ok(reply) = engine.runtime().timeout(lag, &mut reply).await {
         return reply;
     }
     let (router, cancel) =

@@ -161,7 +161,7 @@ pub(super) async fn until<T>(
         let look = deadline.min(runtime.now() + CANCEL_LAG);
         if let Ok(outcome) = runtime.timeout_at(look, &mut run).await {
             return outcome;
-        } else if look == deadline || engine.router().is_cancelled(forwarded, pid) {
+        } else if look == deadline || engine.router().is_cancelled(forwarded.id, pid) {
             runtime.probe("sql: a hub gave up a request in time");
             return Err(Error::Unavailable.into());
         }
@@ -190,6 +190,9 @@ pub(super) async fn run_request(
         script.predict(engine, 0, &mut access_set);
     }
     let pid = script.work.locks.session().pid;
+    if !engine.runtime().planted(Bug("HubHearsOfInterruptionsLate")) {
+        script.work.request.forwarded = Some(forwarded.interruption(pid));
+    }
     let outcome = match script.is_still_queued(engine).await {
         true => Err(Stop::Detour(Detour::Queued)),
         false => {
@@ -256,13 +259,15 @@ impl Script {
         self.steps.truncate(self.first);
         let begun = self.start_over(engine, RetryCause::LockWait).await;
         begun.expect("such an attempt is free, and waits for nothing");
+        self.work.locks.is_put_off = true;
         let tells = self.work.locks.is_queued_to_commit;
         codec::encode(&if tells { Reply::QueuedToCommit } else { Reply::Queued })
     }
 
     /// Goes on with a wait that was put off. A replay would ask for other locks first, and lose its place.
     async fn is_still_queued(&mut self, engine: &Engine) -> bool {
-        let Some(locker) = self.work.locks.locker() else { return false };
+        let was_put_off = std::mem::take(&mut self.work.locks.is_put_off);
+        let Some(locker) = self.work.locks.locker().filter(|_| was_put_off) else { return false };
         let verdict = engine.runtime().timeout(self.work.request.patience, locker.verdict()).await;
         if verdict == Ok(true) {
             self.work.transaction.note_wait_for_holder();

@@ -20,7 +20,7 @@ mod stage;
 mod worker;
 
 pub(super) use self::batch::send_batch;
-pub(super) use self::doubt::keeping_locks;
+pub(super) use self::doubt::{CANCEL_LAG, keeping_locks};
 pub(super) use self::forwarding::{Forwarding, Halt};
 pub(super) use self::hub::ForwardedRequest;
 pub(super) use self::message::farewell;
