@@ -266,6 +266,11 @@ impl Redo {
         self.0.log.hurry(position);
     }
 
+    /// The same once no write is in flight, so that those who come meanwhile share the next.
+    pub fn write_when_idle(&self, position: Lsn) {
+        self.0.log.write_when_idle(position);
+    }
+
     /// Says how many logs of the cluster are busy, and so share the vote disks' writes with this one.
     pub fn set_busy_logs(&self, count: usize) {
         self.0.log.set_busy_logs(count);

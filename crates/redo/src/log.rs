@@ -97,6 +97,8 @@ pub(crate) struct Appended {
     pub(crate) held_at: Option<u64>,
     /// What is in the tail should not wait for the pace.
     pub is_hurried: bool,
+    /// It should wait only for the writes in flight.
+    pub is_due_when_idle: bool,
 }
 
 impl Log {
@@ -129,6 +131,7 @@ impl Log {
                 untouched: first,
                 held_at: None,
                 is_hurried: false,
+                is_due_when_idle: false,
             })),
             work: Notify::new(),
             durable: AtomicU64::new(opening.position.0),
@@ -218,6 +221,15 @@ impl Log {
         let mut appended = self.appended.lock();
         if position > appended.tail.start() && self.intake.blocks() > 0 {
             appended.is_hurried = true;
+            drop(appended);
+            self.work.notify_one();
+        }
+    }
+
+    pub(crate) fn write_when_idle(&self, position: Lsn) {
+        let mut appended = self.appended.lock();
+        let is_waiting = position > appended.tail.start() && self.intake.blocks() > 0;
+        if is_waiting && !std::mem::replace(&mut appended.is_due_when_idle, true) {
             drop(appended);
             self.work.notify_one();
         }

@@ -214,14 +214,19 @@ impl Writer {
         let is_due = match blocks {
             // An empty frame tells a sealer that the vote slots are as they are now.
             0 => is_reseated && log.open_empty_block(),
-            _ => blocks > log.write_blocks() || now >= due || appended.is_hurried,
+            _ => {
+                blocks > log.write_blocks()
+                    || now >= due
+                    || appended.is_hurried
+                    || (appended.is_due_when_idle && awaited == 0)
+            }
         };
         if is_due {
             // A record that has just come has paid for a block of its own.
             let most = if blocks == 0 { 0 } else { room.min(log.write_blocks()) };
             let stretch = appended.tail.take(&log.intake, most);
             appended.taken += frame::blocks_of(stretch.bytes.len());
-            appended.is_hurried = false;
+            (appended.is_hurried, appended.is_due_when_idle) = (false, false);
             appended.untouched += frame::blocks_of(stretch.bytes.len());
             return Next::Take(stretch, log.intake.quiet_for(now) > log.write_interval() / 3);
         }

@@ -342,6 +342,11 @@ impl Pages {
         self.0.redo.hurry(position);
     }
 
+    /// See [`Redo::write_when_idle`].
+    pub fn write_when_idle(&self, position: Lsn) {
+        self.0.redo.write_when_idle(position);
+    }
+
     /// Says how many members' logs are busy. They share the vote disks' writes.
     pub fn set_busy_logs(&self, count: usize) {
         self.0.redo.set_busy_logs(count);

@@ -70,3 +70,21 @@ fn busy_logs_share_the_writes_of_a_device() {
         assert!(steady_load(&world, &redo).await.1 <= 20_000 / 64 + 1);
     });
 }
+
+#[test]
+fn a_commit_may_wait_only_for_the_write_in_flight() {
+    simulate(0..2, |world| async move {
+        let redo = &writer_behind(&world, 2 * MILLISECOND, 10 * MOMENT).await;
+        // Writes are now 50 ms apart.
+        redo.set_busy_logs(1000);
+        let (world, before) = (&world, redo.usage().writes);
+        let pay = |number| async move {
+            world.sleep(MILLISECOND / 10 * number).await;
+            let position = redo.append(redo.reserve(280).await.unwrap(), &[7; 280]);
+            redo.write_when_idle(position);
+            world.within(15 * MILLISECOND, redo.durable(position)).await.unwrap();
+        };
+        join_all((0..1000).map(pay)).await;
+        assert!(redo.usage().writes - before <= 52, "those who come meanwhile share a write");
+    });
+}

@@ -155,6 +155,8 @@ impl Transaction {
         self.note_rows();
         if self.is_awaited() {
             self.database.0.pages.hurry(validated.logged_at());
+        } else if self.locking.has_conversed {
+            self.database.0.pages.write_when_idle(validated.logged_at());
         }
         let mut commit = Commit::of(&mut self.attempt.proposal, validated);
         commit.is_of_system = self.memory.is_of_system();

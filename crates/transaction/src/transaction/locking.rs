@@ -16,6 +16,8 @@ const ALERT_THREADS: usize = 3;
 #[derive(Default)]
 pub(crate) struct Locking {
     pub holds_locks: bool,
+    /// It has answered its client while it was open, and so holds its locks for round trips.
+    pub(super) has_conversed: bool,
     has_waited: bool,
     times_overtaken: u32,
     forgotten_trees: BTreeSet<TreeId>,

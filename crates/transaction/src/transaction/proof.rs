@@ -45,6 +45,7 @@ impl Transaction {
 
     /// [`Self::confirm`], for the last answers to a request.
     pub async fn confirm_request(&mut self) -> Result<()> {
+        self.locking.has_conversed = true;
         let proof = if self.is_on_snapshot() { EarlyProof::default() } else { self.locking.proof };
         self.confirm_by(proof).await
     }
