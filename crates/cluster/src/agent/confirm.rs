@@ -3,6 +3,9 @@
 //! A caller joins the next round to start. If the vote disks are near, one round is in flight at a time, so the
 //! busier the node, the more callers share a round. If they are far, or a round takes long, the next starts
 //! beside it, so that a caller waits for one round trip and not two (journal 930).
+//!
+//! Near disks cost a round more in processor time than in distance. So most rounds ask only the majority that has lately
+//! answered first, and the others once that is late or refuses (journal 1041).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,6 +33,14 @@ const FAR: Duration = Duration::from_micros(400);
 const FAR_OPEN_MAX: usize = 8;
 /// The quickest round is forgotten after between one and two times so many.
 const ROUNDS_REMEMBERED: u64 = 4096;
+
+/// One of so many rounds asks all vote disks, to see which are the quickest.
+const FULL_ROUND_PERIOD: u64 = 64;
+/// How long the quickest have before the others are asked too.
+const HEAD_START: Duration = Duration::from_millis(1);
+
+/// Rounds that follow each other so soon are those of clients that converse, and wait for every wake-up.
+const CONVERSATION_GAP: Duration = Duration::from_millis(1);
 
 /// The most rounds that are open, and the most questions that wait for one disk.
 const OPEN_MAX: usize = 32;
@@ -99,17 +110,25 @@ impl Agent {
             voters: BTreeMap::new(),
             answers: FuturesUnordered::new(),
             distance: Distance::default(),
+            quickest: Vec::new(),
         };
         // The rounds that have not passed, oldest first, each with the time that it began.
         let mut open = VecDeque::new();
         loop {
             if open.is_empty() {
                 self.rounds.wanted.notified().await;
+                let since_last = self.workers.now() - *self.rounds.confirmed_at.lock();
+                if since_last < CONVERSATION_GAP && !canvass.distance.is_far() {
+                    self.workers.hurry();
+                }
                 // Tasks that are ready to run may be about to ask too.
                 self.workers.yield_now().await;
                 open.push_back((self.rounds.start_next(), self.workers.now()));
             }
             let ((round, began), (latest, latest_began)) = (open[0], open[open.len() - 1]);
+            if canvass.distance.is_far() || self.workers.now() - began >= HEAD_START {
+                canvass.quickest.clear();
+            }
             if !canvass.has_passed(round) && !self.workers.planted(Bug("ConfirmWithoutAsking")) {
                 if canvass.distance.is_far() && open.len() < FAR_OPEN_MAX {
                     tokio::select! {
@@ -137,6 +156,7 @@ impl Agent {
             });
             *self.rounds.confirmed_at.lock() = began;
             canvass.distance.note(round, self.workers.now() - began);
+            canvass.choose_quickest(round);
         }
     }
 }
@@ -168,6 +188,8 @@ struct Canvass<'a> {
     voters: BTreeMap<(DiskId, bool), Voter>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
     distance: Distance,
+    /// Unless there are none, only these are asked.
+    quickest: Vec<DiskId>,
 }
 
 /// A connection of its own, since the heartbeats' must stay idle enough to be prompt.
@@ -210,12 +232,25 @@ impl Canvass<'_> {
         record.holds_on_vote_majority(admits)
     }
 
+    /// Must follow the passing of `round`.
+    fn choose_quickest(&mut self, round: u64) {
+        if round.is_multiple_of(FULL_ROUND_PERIOD) {
+            self.quickest.clear();
+        } else if self.quickest.is_empty() {
+            let has_admitted =
+                |voter: &Voter| voter.admitted.is_some_and(|(when, _)| when >= round);
+            self.quickest
+                .extend(self.voters.iter().filter(|it| has_admitted(it.1)).map(|it| it.0.0));
+        }
+    }
+
     /// Asks whoever is yet to be asked in `round`, and waits a moment for one answer.
     async fn pursue(&mut self, round: u64) {
         let agent = self.agent;
         let (member, _) = agent.admission.get().expect("only a member asks");
         self.ask(&agent.record.get().expect("a member has a record"), *member, round);
-        let pause = agent.settings().hurried_period;
+        let pause =
+            if self.quickest.is_empty() { agent.settings().hurried_period } else { HEAD_START };
         match agent.workers.timeout(pause, self.answers.next()).await {
             Ok(Some(answer)) => self.take(answer),
             Ok(None) => agent.workers.sleep(pause).await,
@@ -231,8 +266,10 @@ impl Canvass<'_> {
                 view.vote_disks().any(|disk| voter.endpoint == agent.endpoint(disk, Some(view)))
             };
             self.voters.retain(|_, voter| is_current(voter));
+            self.quickest.clear();
         }
-        for disk in record.view.vote_disks() {
+        let is_asked = |disk: &DiskId| self.quickest.is_empty() || self.quickest.contains(disk);
+        for disk in record.view.vote_disks().filter(is_asked) {
             let is_detour = agent.takes_detour(disk);
             let connect = || Voter::new(agent, agent.endpoint(disk, Some(&record.view)), is_detour);
             let voter = self.voters.entry((disk, is_detour)).or_insert_with(connect);
@@ -262,6 +299,7 @@ impl Canvass<'_> {
             }
             // A denial is not final: the disk may be behind. The heartbeats will bring the truth.
             _ => {
+                self.quickest.clear();
                 voter.rests_until = self.agent.workers.now() + self.agent.settings().hurried_period
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_cluster::testing::Shape;
 use conclave_cluster::{Change, DiskEvent, DiskState, ProposeError, Refusal, Stamp, observe};
-use conclave_simulator::{DeviceFailure, DeviceSpeed, Process, World, simulate};
+use conclave_simulator::{DeviceFailure, DeviceSpeed, NetworkPath, Process, World, simulate};
 use conclave_types::DiskId;
 
 use crate::harness::*;
@@ -46,6 +46,31 @@ fn a_dead_or_paused_disk_goes_offline_in_time_and_is_resynced_when_it_returns() 
         let events = disk_events_after(&cluster, epoch, disk);
         assert_eq!(events, [event, DiskEvent::Returned, DiskEvent::Resynced]);
         assert_eq!(events_after(&cluster, epoch).len(), 3);
+    });
+}
+
+#[test]
+fn confirmations_ask_only_a_majority_and_hardly_wait_for_one_that_falls_silent() {
+    simulate(SEEDS, |world| async move {
+        let cluster = start_small(&world).await;
+        settle_in(&cluster).await;
+        let confirm = async |times| {
+            for _ in 0..times {
+                world.within(millis(15), membership(&cluster, 2).confirm()).await.unwrap();
+            }
+        };
+        // The first rounds, which connect, make the disks seem far.
+        confirm(100).await;
+        world.configure(|settings| settings.hiccup_chance = 0.0);
+        let packets = || world.carried(NetworkPath::DiskControl).0;
+        let before = packets();
+        confirm(500).await;
+        assert!(packets() - before < 500 * 2 * 4, "{} packets", packets() - before);
+        for disk in cluster.disks() {
+            disk.pause();
+            confirm(5).await;
+            disk.resume();
+        }
     });
 }
 
