@@ -1064,6 +1064,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [940. Repairs leave the heir's link to the payments](decisions/940-repairs-leave-the-link-to-payments.md)
 - [941. A slow pair's pages are off-loaded](decisions/941-a-slow-pairs-pages-are-off-loaded.md)
 - [942. A shorter failover, and a standby without room for its pages](decisions/942-a-shorter-failover.md)
+- [1040. Why open transactions were slow: sleeping threads and one mutex](decisions/1040-why-open-transactions-were-slow.md)
+- [1041. A round asks the quickest majority](decisions/1041-a-round-asks-the-quickest-majority.md)
 - [1060. An heir takes its copies at once](decisions/1060-an-heir-takes-its-copies-at-once.md)
 - [1061. A slow pair that votes, or barely moves](decisions/1061-a-slow-pair-that-votes-or-barely-moves.md)
 - [1062. Members that are loading, cold or split](decisions/1062-busy-cold-and-split-members.md)

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 
 use conclave_masters::Service;
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, BusyMutex};
 use conclave_transaction::{
     Claimant, LockCheck, LockKind, LockMode, LockVerdict, Note, Notes, Result, SessionId, Tenure,
     Watch,
@@ -76,7 +76,7 @@ impl Drop for Shared {
 
 impl Shared {
     fn admit_by_table(&self, claimant: Claimant, notes: &mut Notes) -> LockVerdict {
-        let state = self.state.lock();
+        let state = self.state.lock_busy();
         let slots = self.digest.slots();
         let principal = claimant.principal.map(|number| (claimant.session.origin, number));
         if principal.is_some_and(|it| state.abandoned.contains(&it)) {
@@ -186,7 +186,7 @@ impl Locks {
 
     /// Whether another session holds one of the noted locks that are mastered here, so that a draw would be in vain.
     pub fn is_any_held(&self, session: SessionId, notes: &Notes) -> bool {
-        let table = &self.0.state.lock().table;
+        let table = &self.0.state.lock_busy().table;
         unwatched(notes).any(|it| {
             table.rivals(&it.lock, session, Modes::pass(it.mode).opponents()).next().is_some()
         })

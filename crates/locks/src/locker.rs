@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_masters::{Service, Term};
-use conclave_runtime::{Bug, Instant};
+use conclave_runtime::{Bug, BusyMutex, Instant};
 use conclave_transaction::{Lock, LockKind, LockMode, Note, SessionId, Tenure, TreeId};
 use conclave_types::{HashMap, HashSet, Member};
 use serde::{Deserialize, Serialize};
@@ -105,7 +105,7 @@ impl Locks {
     }
 
     fn locker(&self, session: SessionId, is_of_session: bool) -> Locker {
-        let (state, answered) = (&mut *self.0.state.lock(), Arc::new(Notify::new()));
+        let (state, answered) = (&mut *self.0.state.lock_busy(), Arc::new(Notify::new()));
         let owner = Owner { number: state.new_number(), keeper: self.0.me, session, is_of_session };
         state.ledgers.insert(owner.number, Ledger::new(owner, answered.clone()));
         Locker { shared: self.0.clone(), owner, answered }
@@ -168,7 +168,7 @@ impl Locker {
     /// For one that takes only intents, each once: each is released so long after its grant, and nobody is blamed for them.
     pub fn expire_after(&self, lifetime: Duration) {
         let expiry = Expiry { lifetime, ends: HashMap::default() };
-        self.shared.state.lock().expiries.insert(self.owner.number, expiry);
+        self.shared.state.lock_busy().expiries.insert(self.owner.number, expiry);
     }
 
     /// Names it to other members, together with this one.
@@ -182,12 +182,12 @@ impl Locker {
 
     /// Whether it has gained any since it last settled.
     pub fn has_untold(&self) -> bool {
-        !self.ledger(&mut self.shared.state.lock()).untold.is_empty()
+        !self.ledger(&mut self.shared.state.lock_busy()).untold.is_empty()
     }
 
     /// Whether it has had to wait for a holder, so that others are probably waiting for it in turn.
     pub fn has_waited(&self) -> bool {
-        self.ledger(&mut self.shared.state.lock()).has_waited
+        self.ledger(&mut self.shared.state.lock_busy()).has_waited
     }
 
     /// [`Self::take`], if that ends without a wait or a message's return. Otherwise that goes on from here.
@@ -197,8 +197,11 @@ impl Locker {
         manner: Manner,
     ) -> Option<Result<Taken, Refusal>> {
         let mut taken = self.shared.masters.is_loaded().then_some(Taken::Before)?;
+        let state = &mut *self.shared.state.lock_busy();
         loop {
-            match self.shared.change(|state| self.step(state, &mut claims, manner)) {
+            let next = self.step(state, &mut claims, manner);
+            self.shared.carry_out(state);
+            match next {
                 Next::Done => return Some(Ok(taken)),
                 Next::Refused(refusal) => return Some(Err(refusal)),
                 Next::Look => taken = Taken::AtOnce,
@@ -288,7 +291,7 @@ impl Locker {
     /// Waits for the verdict on what it has last asked for, if there is none yet. Returns whether it has waited.
     pub async fn verdict(&self) -> bool {
         let is_waiting = || {
-            let state = &mut *self.shared.state.lock();
+            let state = &mut *self.shared.state.lock_busy();
             self.ledger(state).request.as_ref().is_some_and(|request| request.verdict.is_none())
         };
         let mut has_waited = false;
@@ -301,7 +304,7 @@ impl Locker {
 
     /// Those of the notes for which it has neither the lock nor a pass.
     pub fn lacking<'a>(&self, notes: impl Iterator<Item = &'a Note>) -> Vec<Note> {
-        let state = &mut *self.shared.state.lock();
+        let state = &mut *self.shared.state.lock_busy();
         let ledger = self.ledger(state);
         notes.filter(|note| !ledger.covers(note)).cloned().collect()
     }
@@ -311,7 +314,7 @@ impl Locker {
         let gate = Claim::pass(Lock::gate(tree), LockMode::Exclusive);
         self.release(vec![gate.clone()]);
         self.take(&[gate], Manner::default()).await?;
-        let state = &mut *self.shared.state.lock();
+        let state = &mut *self.shared.state.lock_busy();
         Ok(match self.ledger(state).request.take().and_then(|request| request.verdict) {
             Some(Verdict::Behind(claims)) => claims,
             _ => Vec::new(),
@@ -409,7 +412,7 @@ impl Locker {
 
     /// For a transaction that `hub` has committed and [released](Locks::release_committed): that need not be told again.
     pub fn forget_released(&self, hub: Member) {
-        let State { masters, ledgers, .. } = &mut *self.shared.state.lock();
+        let State { masters, ledgers, .. } = &mut *self.shared.state.lock_busy();
         let ledger =
             ledgers.get_mut(&self.owner.number).expect("a ledger lasts as long as its locker");
         // What it has asked for itself may reach the hub after the commit.
@@ -481,7 +484,7 @@ impl Locker {
 
     /// Enters what a hub has handed over. Returns false if some came too late for a roll call, and are lost.
     pub fn accept(&self, Grants(grants): Grants) -> bool {
-        let state = &mut *self.shared.state.lock();
+        let state = &mut *self.shared.state.lock_busy();
         grants.into_iter().fold(true, |is_whole, (domain, term, claims)| {
             let is_current = state.masters.get(&domain).is_some_and(|it| it.term == term);
             let ledger = self.ledger(state);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use conclave_masters::{Kind, Masters, Mastership, Service, Term};
 use conclave_pages::{Clock, Reading};
-use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_runtime::{Bug, BusyMutex, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
 use conclave_types::{HashMap, HashSet, Level, Member};
 use parking_lot::Mutex;
@@ -113,7 +113,7 @@ impl Locks {
 
     /// From now on nothing commits here for that locker of `origin`, which may then release its locks.
     pub fn abandon(&self, origin: Member, locker: u64) {
-        self.0.state.lock().abandoned.insert((origin, locker));
+        self.0.state.lock_busy().abandoned.insert((origin, locker));
     }
 }
 
@@ -129,8 +129,14 @@ impl Shared {
 
     /// Changes the state, and then carries out what the table has left to do.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let state = &mut *self.state.lock();
+        let state = &mut *self.state.lock_busy();
         let outcome = change(state);
+        self.carry_out(state);
+        outcome
+    }
+
+    /// Must follow each change of the table, under the same lock.
+    pub fn carry_out(&self, state: &mut State) {
         let effects = &mut state.table.effects;
         if !effects.changes.is_empty() {
             let slots = &mut *self.digest.slots_mut();
@@ -144,7 +150,6 @@ impl Shared {
                 ledger.hear(request, verdict);
             }
         }
-        outcome
     }
 
     /// As a master. A request whose first domain is not served gets no reply: its asker will hear of a new term.
@@ -252,7 +257,7 @@ impl Shared {
                 self.ask_keeper(Domain::of(&blockade.lock), owner, Some(blockade));
             }
             if tick == 0 {
-                let holders = self.state.lock().table.holders();
+                let holders = self.state.lock_busy().table.holders();
                 holders
                     .into_iter()
                     .for_each(|(owner, domain)| self.ask_keeper(domain, owner, None));
@@ -265,7 +270,7 @@ impl Shared {
     fn ask_keeper(&self, domain: Domain, owner: Owner, blockade: Option<Blockade>) {
         if owner.keeper == self.me {
             self.hear_of_holding(domain, owner, blockade);
-        } else if let Some(master) = self.state.lock().masters.get(&domain) {
+        } else if let Some(master) = self.state.lock_busy().masters.get(&domain) {
             self.send(owner.keeper, domain, master.term, Message::Holding(owner, blockade));
         }
     }
@@ -278,7 +283,7 @@ impl Shared {
         let may_leave_home = self.database.membership().look_at_view(|view| view.level)
             >= Level::V0_6
             && !self.runtime.planted(Bug("LocksStayAtHome"));
-        let state = &mut *self.state.lock();
+        let state = &mut *self.state.lock_busy();
         let in_use = state.table.domains_in_use();
         for (&domain, master) in state.masters.iter_mut().filter(|it| it.1.serves_here) {
             let take = |it: &Mastered| (it.take_watch(), it.take_notes());
@@ -382,7 +387,7 @@ impl Service for Shared {
                 })
             }
             Message::Verdict { locker, request, verdict } => {
-                if let Some(ledger) = self.state.lock().ledgers.get_mut(&locker) {
+                if let Some(ledger) = self.state.lock_busy().ledgers.get_mut(&locker) {
                     ledger.hear(request, verdict);
                 }
             }
@@ -396,7 +401,7 @@ impl Service for Shared {
                 }
             }
             Message::Receipt(number) => {
-                let receipt = self.state.lock().receipts.remove(&number);
+                let receipt = self.state.lock_busy().receipts.remove(&number);
                 receipt.into_iter().for_each(|(_, sender)| _ = sender.send(()));
             }
             Message::Blame(session, total) => self.blame(session, total),

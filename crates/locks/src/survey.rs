@@ -1,5 +1,6 @@
 //! What this member can say of who holds what, and who waits for whom.
 
+use conclave_runtime::BusyMutex;
 use conclave_transaction::{Lock, LockKind, LockMode};
 use conclave_types::HashMap;
 use serde::{Deserialize, Serialize};
@@ -35,7 +36,7 @@ pub struct Listed {
 
 impl Locks {
     pub fn waits(&self) -> Vec<Wait> {
-        self.0.state.lock().table.waits()
+        self.0.state.lock_busy().table.waits()
     }
 
     /// The pids of this member's sessions that have locked a table for more than reading, with their lockers' numbers.
@@ -43,7 +44,7 @@ impl Locks {
         let writes = |(lock, modes): (&Lock, &Modes)| {
             lock.kind == LockKind::Table && modes.opposes(Modes::pass(LockMode::Exclusive))
         };
-        let state = self.0.state.lock();
+        let state = self.0.state.lock_busy();
         let ledgers = state.ledgers.values().filter(|it| it.held.iter().any(writes));
         ledgers.map(|it| (it.owner.session.pid, it.owner.number)).collect()
     }
@@ -51,7 +52,7 @@ impl Locks {
     /// As in PostgreSQL, rows and keys are listed only while they are asked for.
     pub fn list(&self) -> Vec<Listed> {
         let mut listed = Vec::new();
-        for ledger in self.0.state.lock().ledgers.values() {
+        for ledger in self.0.state.lock_busy().ledgers.values() {
             let held = ledger.held.iter().filter(|it| !it.0.is_of_row_or_key());
             let held = held.map(|(lock, modes)| (lock, modes.only_real(), true));
             let open = ledger.request.iter().filter(|request| request.verdict.is_none());

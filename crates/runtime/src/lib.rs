@@ -15,6 +15,7 @@
 mod bug;
 mod device;
 pub mod host;
+mod mutex;
 mod network;
 mod real;
 mod scope;
@@ -31,6 +32,7 @@ use std::time::{Duration, SystemTime};
 pub use bug::Bug;
 pub use device::{BlockDevice, Device, DeviceFuture, DeviceTraits, Durability};
 use host::Host;
+pub use mutex::BusyMutex;
 pub use network::{Keepalive, Listener, ReadHalf, Stream, WriteHalf};
 use scope::TaskSet;
 pub use scope::{Cancelled, Scope, Task};
@@ -144,7 +146,8 @@ impl Runtime {
     }
 
     /// Says that clients wait on many round trips in a row. For the next few milliseconds threads are
-    /// then woken sooner, though that costs more processor time.
+    /// then woken sooner, and one that runs out of work polls for a moment before it sleeps, if the machine has
+    /// processors to spare. Both cost processor time.
     pub fn hurry(&self) {
         self.host.hurry();
     }

@@ -183,7 +183,11 @@ impl ControlPath {
                 answer.slots.iter_mut().for_each(|slot| slot.payload.truncate(bytes_wanted));
                 encode(&answer)
             }
-            MemoryRequest::Confirm { member } => encode(&self.gate.confirm(member)),
+            MemoryRequest::Confirm { member } => {
+                // A client waits for this in each of its statements.
+                self.runtime.hurry();
+                encode(&self.gate.confirm(member))
+            }
             MemoryRequest::TimeOfDay => {
                 let since_1970 = self.runtime.wall_clock().duration_since(std::time::UNIX_EPOCH);
                 encode(&(since_1970.unwrap_or_default().as_micros() as u64))

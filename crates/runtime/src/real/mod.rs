@@ -5,6 +5,7 @@
 mod alert;
 mod device;
 mod last_words;
+mod poller;
 mod pool;
 mod run_queue;
 mod threads;
@@ -26,6 +27,7 @@ use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use self::poller::Poller;
 use self::pool::Pool;
 pub(crate) use self::pool::note_yield;
 use self::trail::Trail;
@@ -50,6 +52,7 @@ pub(crate) fn run<F: Future>(
         let host = RealHost {
             handle: handle.clone(),
             pool,
+            poller: Arc::default(),
             origin: std::time::Instant::now(),
             raw_origin: raw_clock(),
             threads: threads.max(1),
@@ -97,6 +100,8 @@ struct RealHost {
     handle: Handle,
     /// Without it, there is one thread, and tokio runs the tasks.
     pool: Option<Arc<Pool>>,
+    /// For that one thread.
+    poller: Arc<Poller>,
     origin: std::time::Instant,
     raw_origin: Instant,
     threads: usize,
@@ -183,6 +188,7 @@ impl Host for RealHost {
         Arc::new(Self {
             handle,
             pool: None,
+            poller: Arc::default(),
             origin: self.origin,
             raw_origin: self.raw_origin,
             threads: 1,
@@ -208,7 +214,10 @@ impl Host for RealHost {
     }
 
     fn hurry(&self) {
-        self.pool.iter().for_each(|pool| pool.hurry());
+        match &self.pool {
+            Some(pool) => pool.hurry(),
+            None => self.poller.hurry(&self.handle),
+        }
     }
 
     fn add_thread(&self) {

@@ -5,6 +5,9 @@
 //! tasks wait in one queue, and a further thread is called only once that has not been empty for a
 //! while. Tokio still provides the sockets and timers: the workers take turns to poll its driver.
 //!
+//! Clients that converse wait for every such wake-up, many times in a row. So in a *hurry* a worker that runs out of work
+//! polls before it sleeps: the last for a moment, and any other for no longer than it has worked (journal 1040).
+//!
 //! # Invariants
 //!
 //! 1. **Nothing that is ready is slept through.** A worker sleeps only while another has the driver
@@ -15,33 +18,42 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Poll, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
+use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle};
 
 use super::STACK_BYTES;
-use super::alert::Alert;
+use super::alert::{Alert, HURRY, POLL_SPAN};
 use super::run_queue::RunQueue;
 use super::threads::own_idle_time;
+use crate::BusyMutex;
 
 /// Tasks must have been waiting for so long on end before a thread is called, and again before the next.
 const PATIENCE: Duration = Duration::from_micros(400);
 /// Each so many that wait for one thread make it less patient. They take about that long to run.
 const CROWD: usize = 32;
-/// The patience in a hurry, which lasts so long. With less, so many threads wake that they slow each other (journal 931).
+/// The patience in a hurry. With less, so many threads wake that they slow each other (journal 931).
 const HURRIED_PATIENCE: Duration = Duration::from_micros(100);
-const HURRY: Duration = Duration::from_millis(5);
+/// A hurry is renewed at most so often.
+const RENEWAL: Duration = Duration::from_millis(1);
+/// The most work that a worker may go on to poll for.
+const CREDIT_MAX: Duration = Duration::from_micros(300);
+/// A worker that polls comes back after so long, to see whether it still should.
+const POLL_SLICE: Duration = Duration::from_micros(50);
 /// How often busy workers look at the sockets and timers.
 const DRIVER_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker that has been in one poll for so long is no longer counted on.
 const STALL: Duration = Duration::from_millis(1);
-/// Between two looks at the queue, so that those who have work can take its lock.
-const SPINS: usize = 64;
+/// Between two looks of one that has not got the driver.
+const SPINS: usize = 16;
 /// Counting those that have stepped aside.
 const THREADS_MAX: usize = 512;
 
@@ -63,7 +75,12 @@ pub(super) struct Pool {
     driver: Mutex<Option<tokio::runtime::Runtime>>,
     /// The most workers that may be awake, apart from those that have stepped aside.
     width: usize,
-    state: Mutex<State>,
+    state: CachePadded<Mutex<State>>,
+    /// A task is ready, or the driver is free. Those who poll look at this, and leave the lock to those who have work.
+    is_wanted: CachePadded<AtomicBool>,
+    started: Instant,
+    /// In nanoseconds since then.
+    hurried_at: AtomicU64,
     watcher: Condvar,
     worker_ended: Condvar,
 }
@@ -77,14 +94,40 @@ struct State {
     hurried_until: Instant,
     alert: Alert,
     driver: Driver,
-    /// When the task that each worker is polling began.
-    workers: Vec<Option<Instant>>,
+    workers: Vec<Worker>,
     /// The last to fall asleep is woken first, as its cache is the warmest.
     sleepers: Vec<(usize, Thread)>,
     aside: usize,
     ended: usize,
     is_watcher_resting: bool,
     is_closed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Worker {
+    /// When it last came for a duty.
+    came_at: Instant,
+    /// It has been polling a task since then.
+    is_running: bool,
+    /// When its last task ended.
+    worked_at: Instant,
+    /// By how much its work has lately outweighed its idleness.
+    credit: Duration,
+}
+
+impl Worker {
+    fn new(now: Instant) -> Self {
+        Self { came_at: now, is_running: false, worked_at: now, credit: Duration::ZERO }
+    }
+
+    fn come(&mut self, now: Instant) {
+        let time = now - std::mem::replace(&mut self.came_at, now);
+        if std::mem::take(&mut self.is_running) {
+            (self.worked_at, self.credit) = (now, (self.credit + time).min(CREDIT_MAX));
+        } else {
+            self.credit = self.credit.saturating_sub(time);
+        }
+    }
 }
 
 enum Driver {
@@ -99,7 +142,9 @@ enum Duty {
     Run(Runnable),
     PollDriver,
     WaitInDriver,
-    /// In an alert, while another has the driver.
+    /// Again and again, until there is a task.
+    KeepPollingDriver,
+    /// The same, while another has the driver.
     Spin,
     Sleep,
     End,
@@ -122,11 +167,7 @@ impl Pool {
             backlog_since: None,
             served_at: now,
             hurried_until: now,
-            alert: Alert::new(
-                thread::available_parallelism().map_or(1, usize::from),
-                now,
-                own_idle_time(),
-            ),
+            alert: Alert::of_this_process(now),
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
             sleepers: Vec::new(),
@@ -135,8 +176,19 @@ impl Pool {
             is_watcher_resting: false,
             is_closed: false,
         });
-        let (watcher, worker_ended) = Default::default();
-        let pool = Arc::new(Self { handle, driver, width, state, watcher, worker_ended });
+        let (watcher, worker_ended, is_wanted, hurried_at) = Default::default();
+        let (state, started) = (CachePadded::new(state), now);
+        let pool = Arc::new(Self {
+            handle,
+            driver,
+            width,
+            state,
+            is_wanted,
+            started,
+            hurried_at,
+            watcher,
+            worker_ended,
+        });
         own.get_or_init(|| Arc::downgrade(&pool));
         let watched = pool.clone();
         thread::Builder::new().name("watcher".into()).spawn(move || watched.watch())?;
@@ -163,8 +215,13 @@ impl Pool {
     }
 
     pub fn hurry(&self) {
-        let state = &mut *self.state.lock();
-        state.hurried_until = state.served_at + HURRY;
+        let now = Instant::now();
+        if now - self.started >= Duration::from_nanos(self.hurried_at.load(Relaxed)) + RENEWAL {
+            self.hurried_at.store((now - self.started).as_nanos() as u64, Relaxed);
+            let state = &mut *self.state.lock();
+            state.hurried_until = now + HURRY;
+            state.alert.review(now, own_idle_time);
+        }
     }
 
     pub fn add_thread(self: &Arc<Self>) {
@@ -204,16 +261,29 @@ impl Pool {
     }
 
     fn enqueue(&self, task: Runnable, is_urgent: bool) {
-        let mut state = self.state.lock();
+        let mut state = self.state.lock_busy();
         state.queue.push(task, is_urgent);
+        self.show_want(&state);
         // The driver's own thread is roused after its turn, which takes no system call.
         if !std::ptr::eq(DRIVEN.get(), self) {
             self.rouse_driver(state);
         }
     }
 
+    /// Must follow each change of the queue or the driver.
+    fn show_want(&self, state: &State) {
+        let is_wanted = !state.queue.is_empty() || matches!(state.driver, Driver::FreeSince(_));
+        if self.is_wanted.load(Relaxed) != is_wanted {
+            self.is_wanted.store(is_wanted, Relaxed);
+        }
+    }
+
+    /// For the tasks that the driver's own thread has queued.
     fn rouse_if_needed(&self) {
-        let state = self.state.lock();
+        if !self.is_wanted.load(Relaxed) {
+            return;
+        }
+        let state = self.state.lock_busy();
         if !state.queue.is_empty() {
             self.rouse_driver(state);
         }
@@ -237,7 +307,7 @@ impl Pool {
             thread.unpark();
         } else if state.workers.len() < THREADS_MAX.max(self.width) {
             let (pool, number) = (self.clone(), state.workers.len());
-            state.workers.push(None);
+            state.workers.push(Worker::new(Instant::now()));
             drop(state);
             let thread = thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
             thread.spawn(move || pool.work(number)).expect("cannot start a thread");
@@ -251,6 +321,7 @@ impl Pool {
                 Duty::Run(task) => self.run_tasks(worker, task),
                 Duty::PollDriver => self.drive(worker, tokio::task::yield_now()),
                 Duty::WaitInDriver => self.drive(worker, self.until_roused()),
+                Duty::KeepPollingDriver => self.drive(worker, self.until_wanted()),
                 Duty::Spin => self.spin(worker),
                 Duty::Sleep => self.sleep(worker),
                 Duty::End => break,
@@ -286,8 +357,31 @@ impl Pool {
     }
 
     fn spin(self: &Arc<Self>, worker: usize) -> Duty {
-        (0..SPINS).for_each(|_| std::hint::spin_loop());
+        let goes_on = self.slice();
+        while goes_on() {
+            (0..SPINS).for_each(|_| std::hint::spin_loop());
+        }
         self.next_duty(worker, false)
+    }
+
+    async fn until_wanted(&self) {
+        let goes_on = self.slice();
+        tokio::task::yield_now().await;
+        while goes_on() {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Says, between the looks of an idle worker, whether it should take another.
+    fn slice(&self) -> impl Fn() -> bool {
+        let end = Instant::now() + POLL_SLICE;
+        move || {
+            if self.is_wanted.load(Relaxed) {
+                return false;
+            }
+            thread::yield_now();
+            Instant::now() < end
+        }
     }
 
     fn until_roused(&self) -> impl Future<Output = ()> {
@@ -315,12 +409,14 @@ impl Pool {
 
     fn next_duty(self: &Arc<Self>, worker: usize, has_driven: bool) -> Duty {
         let now = Instant::now();
-        let mut state = self.state.lock();
-        (state.served_at, state.workers[worker]) = (now, None);
+        let mut state = self.state.lock_busy();
+        state.served_at = now;
+        state.workers[worker].come(now);
         if has_driven {
             state.driver = Driver::FreeSince(now);
         }
         let duty = state.choose(worker, now);
+        self.show_want(&state);
         if matches!(duty, Duty::Run(_)) && std::mem::take(&mut state.is_watcher_resting) {
             self.watcher.notify_one();
         }
@@ -362,24 +458,32 @@ impl State {
         if now < self.hurried_until { HURRIED_PATIENCE } else { PATIENCE / (1 + crowds as u32) }
     }
 
+    /// Whether a worker that finds no task stays awake.
+    fn polls(&self, worker: usize, now: Instant) -> bool {
+        let Worker { worked_at, credit, .. } = self.workers[worker];
+        let has_earned =
+            if self.awake() == 1 { now - worked_at < POLL_SPAN } else { !credit.is_zero() };
+        self.awake() <= self.alert.workers(now)
+            || (has_earned && now < self.hurried_until && self.alert.may_poll())
+    }
+
     fn choose(&mut self, worker: usize, now: Instant) -> Duty {
         let free_for = if let Driver::FreeSince(at) = self.driver { Some(now - at) } else { None };
-        let is_prompt = |began: &Instant| now - *began < STALL;
-        let is_needed =
-            || now < self.hurried_until || !self.workers.iter().flatten().any(is_prompt);
+        let is_prompt = |it: &Worker| it.is_running && now - it.came_at < STALL;
+        let is_needed = || !self.workers.iter().any(is_prompt);
         let duty = if self.queue.is_empty() && self.is_closed {
             return Duty::End;
-        } else if self.queue.is_empty() && self.awake() <= self.alert.workers(now) {
+        } else if self.queue.is_empty() && self.polls(worker, now) {
             if free_for.is_none() {
                 return Duty::Spin;
             }
-            Duty::PollDriver
+            Duty::KeepPollingDriver
         } else if self.queue.is_empty() && free_for.is_some() && is_needed() {
             Duty::WaitInDriver
         } else if free_for.is_some_and(|time| time > DRIVER_INTERVAL) {
             Duty::PollDriver
         } else if let Some(task) = self.queue.pop() {
-            self.workers[worker] = Some(now);
+            self.workers[worker].is_running = true;
             return Duty::Run(task);
         } else {
             self.sleepers.push((worker, thread::current()));
