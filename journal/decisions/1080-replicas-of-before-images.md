@@ -23,6 +23,15 @@ At 12 TB those take hours. [720](720-asking-a-dead-members-log.md) asks the dead
 
 **A wrong guess.** The first bound for 4 was the opener's clock at the last shipment, plus a leap. But each short snapshot begins an era, so a hundred of them a second would have spoiled every replica. The clock now remembers its leaps.
 
+**Measured** on 8 shared cores, with three instances, 300,000 accounts and 15,000 payments a second, old and new in turn. A report summed two tables, the hub was killed 7 s later, and the report summed them again. The books were verified each time.
+
+| | the second sums | after the kill, s | a payment costs the hub beside the report, µs |
+|---|---|---|---|
+| before | 40001, three times | 0.5, 0.5, 0.5 | 63, 61, 62 |
+| after | the first, three times | 0.7, 0.9, 0.9 | 63, 67, 68 |
+
+The least would be one more copy of each first image, and the old values of a payment's updates in its record. Each instance with a long report gets its own copy. Replicas of gigabytes were not tried.
+
 **What stays 40001.** A snapshot's first second. A last commit whose images exceed an eighth of the longest record. A replica without room. Ingested runs, as before.
 
 [Two tests had to change](../checks/changed-tests-0.6.0-replicas.md).
