@@ -1040,6 +1040,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [931. Threads for open transactions, and what stands in their way](decisions/931-threads-for-open-transactions.md)
 - [932. Intents: a query waits for the row that it will update](decisions/932-intents.md)
 - [1080. A long snapshot has replicas of the others' before-images](decisions/1080-replicas-of-before-images.md)
+- [1081. The hub commits changes of the catalog](decisions/1081-the-hub-commits-changes-of-the-catalog.md)
 - [Changed tests of 0.6.0: replicas of before-images](checks/changed-tests-0.6.0-replicas.md)
 - [960. A look-up in the catalog describes one object](decisions/960-catalog-look-ups.md)
 - [961. Regular expressions](decisions/961-regular-expressions.md)

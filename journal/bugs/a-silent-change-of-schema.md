@@ -1,6 +1,8 @@
 # An instance that is silent with the schema stalls all work
 
-**Open.** Every transaction reads the schema's version, and a change of schema has that page to itself from its commit until the next reader fetches it.
+**Mended for payments** by [1081](../decisions/1081-the-hub-commits-changes-of-the-catalog.md). What follows was written before that.
+
+Every transaction reads the schema's version, and a change of schema has that page to itself from its commit until the next reader fetches it.
 If its instance falls silent then, all work waits for the eviction, 2 to 4 s. P29 allows that only for the dead instance's own data. Temporary tables and `setval` are such changes.
 
 **Why the wait is needed.** The silent instance may have committed and answered: a `REVOKE`, a new constraint, a dropped table. Its log ends only with its fence, so until then

@@ -8,7 +8,7 @@ These were in the documents at 4faee0d. The customer has agreed to none of them.
 | G: the bounds "are benchmarks, not promises", so no bound is promised at all. | P29. **Mended**: they are promises, and `make audit` fails beyond them. The README lists those that are missed |
 | G: service stalls while half or more of the instances are slow, or one link between them, or an instance's links to the disks. | P19, P29, P30. **[Mended](../bugs/one-slow-link-stalls-everyone.md)**, but for [two cases](../bugs/a-sick-instance-stayed-too-long.md) that the README lists |
 | G: tasks of one instance wait for each other, "and nothing acts". | P20, P30 (deadlocked: 4 s). **[Mended](../bugs/tasks-that-wait-for-each-other.md)** where a thread or the log is blocked. The rest is a known issue |
-| G: an instance falls silent in a change of schema, and "all work waits for its eviction". | P21, P29 (only the dead node's data may be blocked). **[Open](../bugs/a-silent-change-of-schema.md)**, and a known issue. The wait keeps to P30 |
+| G: an instance falls silent in a change of schema, and "all work waits for its eviction". | P21, P29 (only the dead node's data may be blocked). **[Mended for payments](../bugs/a-silent-change-of-schema.md)**; the rest is a known issue. The wait keeps to P30 |
 | G: the hub's queues for `FOR UPDATE` wait while it is paused; a long statement gets 8.5 s for each failure. | P32. **[Mended](../bugs/a-blocked-request-is-answered-late.md)**. The queues wait only for the hub's eviction, within P30 (`bounds.rs`) |
 | G: no service if disks of two groups are missing at a cold start; of one, if there are only two; or one is lost, its mirror restarts and a third is catching up. | P3, P16 (the side with the vote majority serves). **Stays,** since P2 and P4 [need it](../bugs/waits-that-safety-needs.md); two known issues |
 | G: if a disk restarts while its mirror is down, every instance rejoins and clients lose their connections. | P18 (healthy nodes are evicted). **Stays,** since P10 [needs it](../bugs/waits-that-safety-needs.md); a known issue |

@@ -28,12 +28,23 @@ pub struct Loader {
     latest: ArcSwap<Catalog>,
     under_way: Mutex<Option<Outcome>>,
     polled_at: Mutex<Option<Instant>>,
+    /// The last version of which a hub may yet commit a change of table locks, although nobody here waits for that.
+    doubted: Mutex<Option<SchemaVersion>>,
 }
 
 impl Loader {
     /// It may be out of date.
     pub fn latest(&self) -> Arc<Catalog> {
         self.latest.load_full()
+    }
+
+    pub(crate) fn expect_late_change(&self, of: SchemaVersion) {
+        let mut doubted = self.doubted.lock();
+        *doubted = Some(of).max(*doubted);
+    }
+
+    pub(crate) fn may_change_late(&self, version: SchemaVersion) -> bool {
+        *self.doubted.lock() == Some(version)
     }
 
     /// For those who wait for a change. They may be thousands, so few of them look for themselves.

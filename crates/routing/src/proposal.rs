@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use conclave_runtime::Runtime;
-use conclave_transaction::{Claimant, Error, Note, Result, SessionId, Transaction};
+use conclave_runtime::{Bug, Runtime};
+use conclave_transaction::{Claimant, Error, Note, Result, SessionId, Transaction, TreeId};
 use conclave_types::{Member, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -28,7 +28,7 @@ pub struct Proposed {
 }
 
 /// The locks that a proposal's origin has only noted, and whose they are.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ProposedLocks {
     pub pid: u32,
     /// The number of the session's locker, if it has one.
@@ -90,6 +90,34 @@ impl Router {
         let Some(owner) = row.and_then(|(tree, key)| self.other_owner(tree, key)) else {
             return Ok(None);
         };
+        self.proposal_for(owner, transaction, locks, commits).await
+    }
+
+    /// The same for the hub to commit a change of the catalog. It then has the catalog's leaves, whoever falls silent.
+    pub async fn proposal_of_catalog(
+        &self,
+        transaction: &mut Transaction,
+        locks: impl FnOnce(&Transaction) -> ProposedLocks,
+    ) -> Result<Option<Proposed>> {
+        let is_portable = transaction.is_portable_root_change()
+            && !self.database().runtime().planted(Bug("OriginKeepsCatalog"));
+        let Some(hub) = self.other_owner(TreeId::ROOT, &[]).filter(|_| is_portable) else {
+            return Ok(None);
+        };
+        // The hub will do this too. But whoever gives up here knows that nothing has happened.
+        transaction.let_go();
+        self.database().forest().pages().call_roll().await?;
+        self.database().runtime().probe("routing: a change of the catalog was left to the hub");
+        self.proposal_for(hub, transaction, locks, true).await
+    }
+
+    async fn proposal_for(
+        &self,
+        owner: Member,
+        transaction: &mut Transaction,
+        locks: impl FnOnce(&Transaction) -> ProposedLocks,
+        commits: bool,
+    ) -> Result<Option<Proposed>> {
         let mut bytes = codec::encode(&locks(transaction));
         transaction.export(commits, &mut bytes).await?;
         Ok((bytes.len() <= PROPOSAL_BYTES_MAX).then_some(Proposed { owner, bytes }))
@@ -103,8 +131,13 @@ impl Router {
     ) -> Result<Verdict> {
         // It waits in a queue of its own there.
         let kind = (Kind::Proposal, Terms::default());
-        let reply = self.send(transaction, proposed.owner, kind, &proposed.bytes).await?;
-        let verdict = codec::decode(&reply).unwrap_or(Err(Error::Unknown))?;
+        let trees = transaction.keep_trees_for(proposed.owner);
+        let reply = self.send(transaction, proposed.owner, kind, &proposed.bytes).await;
+        let verdict = reply.and_then(|it| codec::decode(&it).unwrap_or(Err(Error::Unknown)));
+        if verdict != Err(Error::Unknown) {
+            trees.settle();
+        }
+        let verdict = verdict?;
         if matches!(verdict, Verdict::Stands | Verdict::Refuted) {
             transaction.hear_verdict(verdict == Verdict::Stands);
         }

@@ -5,6 +5,8 @@
 //! member that it is exported to, or else here. They then are reads like any other. If one is
 //! wrong the transaction conflicts, and its next run assumes nothing and finds the error.
 //!
+//! A small change of the catalog is exported likewise, with all its reads as assumptions (`root_change`).
+//!
 //! The member that imports a batch may have run nothing for a long time. So it first checks the reads of
 //! the root tree, which say that the other trees still exist, and then heeds all ingested runs (`ingested_run`, rule 3).
 
@@ -19,7 +21,7 @@ use crate::findings::decode_all;
 use crate::manifest::Manifest;
 use crate::reads::Spot;
 use crate::retention::if_kept;
-use crate::{Error, Intent, KeyBuffer, Result, Transaction};
+use crate::{Cursor, Direction, Error, Intent, KeyBuffer, KeyRange, Result, Transaction};
 
 /// So many leaves are fetched together, and then other tasks get a turn.
 const WAVE: usize = 256;
@@ -40,6 +42,11 @@ pub(crate) enum Fact {
     /// With any value.
     Present,
     Stored(Vec<u8>),
+    /// From level 6 on: these are all the stored rows from the key up to `high`.
+    Rows {
+        high: KeyBuffer,
+        rows: Vec<(KeyBuffer, Vec<u8>)>,
+    },
 }
 
 type Write<'a> = (TreeId, &'a [u8], Option<&'a [u8]>);
@@ -50,6 +57,7 @@ impl Fact {
             Self::Absent => stored.is_none(),
             Self::Present => stored.is_some(),
             Self::Stored(value) => stored == Some(value),
+            Self::Rows { .. } => unreachable!("a range is scanned"),
         }
     }
 }
@@ -59,8 +67,13 @@ impl Assumption {
         Self { tree, key: key.into(), fact, agrees_with: Generation::NONE }
     }
 
+    fn is_range(&self) -> bool {
+        matches!(self.fact, Fact::Rows { .. })
+    }
+
     fn want(&self) -> Want<'_> {
-        let intent = if matches!(self.fact, Fact::Absent) { Intent::Write } else { Intent::Read };
+        let is_insert = matches!(self.fact, Fact::Absent) && self.tree != TreeId::ROOT;
+        let intent = if is_insert { Intent::Write } else { Intent::Read };
         Want::new(self.tree, &self.key, Side::At, intent.mode())
     }
 }
@@ -106,7 +119,8 @@ impl Transaction {
 
     /// Appends a batch's reads for [`Self::import`], and its writes if it is to be committed.
     pub async fn export(&mut self, with_writes: bool, output: &mut Vec<u8>) -> Result<()> {
-        assert!(self.row_of_batch().is_some(), "invariant 1: a scan cannot be exported");
+        let can_leave = self.row_of_batch().is_some() || self.is_portable_root_change();
+        assert!(can_leave, "invariant 1: a part of it would be left behind");
         self.require_premise()?;
         self.let_go();
         self.ask_runs().await?;
@@ -133,21 +147,29 @@ impl Transaction {
     /// Takes note of what the member that it was exported to has said.
     pub fn hear_verdict(&mut self, stands: bool) {
         self.attempt.unconfirmed &= !stands;
-        self.has_assumed_wrongly |= !stands;
+        self.has_assumed_wrongly |= !stands && self.is_batch();
+        if stands && self.attempt.proposal.dropped_a_tree {
+            self.database.0.fresh.note_drop();
+        }
     }
 
     /// Becomes what another member has exported. Once [`Self::may_assume`] is false, it is refuted.
     pub async fn import(&mut self, batch: &[u8]) -> Result<()> {
         let (assumptions, writes): (Vec<Assumption>, _) =
             codec::decode_prefix(batch).expect("members encode them");
-        let (of_root, others) = assumptions.into_iter().partition(|it| it.tree == TreeId::ROOT);
+        let (of_root, others): (_, Vec<_>) =
+            assumptions.into_iter().partition(|it| it.tree == TreeId::ROOT);
         (self.attempt.proposal.assumptions, self.attempt.unconfirmed) = (of_root, true);
         self.will_write = true;
         self.settle_assumptions().await?;
         if !self.database.0.runtime.planted(Bug("ImportIgnoresPatches")) {
             self.heed_all_ingested_runs().await?;
         }
-        self.attempt.proposal.assumptions = others;
+        // Before there are writes, which a scan would show.
+        let (ranges, points) = others.into_iter().partition(Assumption::is_range);
+        self.attempt.proposal.assumptions = ranges;
+        self.settle_assumptions().await?;
+        self.attempt.proposal.assumptions = points;
         for (index, (tree, key, value)) in decode_all::<Write>(writes).enumerate() {
             if tree == TreeId::MANIFESTS {
                 self.log_change(|log| log.extend_from_slice(key))?;
@@ -214,13 +236,36 @@ impl Transaction {
                 self.database.0.forest.acquire(&mut self.claim, &mut wants).await?;
             }
             for near in Vec::from_iter(wants.iter().map(|want| want.near)).into_iter().rev() {
-                self.settle_last(near).await?;
+                match self.attempt.proposal.assumptions.last().is_some_and(Assumption::is_range) {
+                    true => Box::pin(self.settle_last_range()).await?,
+                    false => self.settle_last(near).await?,
+                }
                 self.attempt.proposal.assumptions.pop();
             }
             self.account_for_memory()?;
             self.database.0.runtime.yield_now().await;
         }
         Ok(())
+    }
+
+    async fn settle_last_range(&mut self) -> Result<()> {
+        let last = self.attempt.proposal.assumptions.last().expect("one is left");
+        let Fact::Rows { high, rows } = &last.fact else { unreachable!("it is a range") };
+        let (range, expected) = (KeyRange::new(&last.key, high), rows.clone());
+        let mut cursor = Cursor::over(last.tree, range, Direction::Forward, Intent::Read);
+        let (mut expected, mut agrees) = (expected.iter().map(|it| (&it.0[..], &it.1[..])), true);
+        while agrees && !cursor.rest.is_empty() {
+            let found = self.scan_leaf(&mut cursor, WAVE).await?;
+            agrees = found.iter().all(|row| expected.next() == Some(row));
+        }
+        if (agrees && expected.next().is_none())
+            || self.database.0.runtime.planted(Bug("ImportIgnoresScans"))
+        {
+            return Ok(());
+        }
+        self.database.0.runtime.probe("transaction: an exported scan was refuted");
+        self.has_assumed_wrongly = true;
+        Err(Error::Conflict)
     }
 
     async fn settle_last(&mut self, near: Option<conclave_pages::PageId>) -> Result<()> {
@@ -261,5 +306,17 @@ impl Transaction {
         }
         self.attempt.proposal.writes.locate(tree, &key, reads.recent_spot(tree, &key));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_assumed_range_keeps_its_bytes() {
+        let rows = vec![(KeyBuffer::from_slice(b"k"), b"v".to_vec())];
+        let fact = Fact::Rows { high: KeyBuffer::from_slice(b"z"), rows };
+        assert_eq!(codec::encode(&fact), b"\x03\x01z\x01\x01k\x01v");
     }
 }

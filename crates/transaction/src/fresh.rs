@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use conclave_runtime::Bug;
 use conclave_tree::{Allowance, TreeId};
-use conclave_types::{HashMap, codec};
+use conclave_types::{HashMap, Member, codec};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
 
@@ -57,8 +57,42 @@ impl Drop for Handle {
     }
 }
 
+/// The handles of trees that another member has been asked to attach. Unless it has answered, they are kept until its eviction.
+#[must_use]
+pub struct TreesInDoubt {
+    database: Database,
+    committer: Member,
+    trees: Vec<FreshTree>,
+}
+
+impl TreesInDoubt {
+    pub(crate) fn new(database: &Database, committer: Member, trees: Vec<FreshTree>) -> Self {
+        Self { database: database.clone(), committer, trees }
+    }
+
+    /// It has committed, or never will.
+    pub fn settle(mut self) {
+        self.trees.clear();
+    }
+}
+
+impl Drop for TreesInDoubt {
+    fn drop(&mut self) {
+        let shared = &self.database.0;
+        if !self.trees.is_empty() && !shared.runtime.planted(Bug("TreesInDoubtAreReclaimed")) {
+            shared.runtime.probe("transaction: trees were left in doubt");
+            shared
+                .fresh
+                .in_doubt
+                .lock()
+                .extend(self.trees.drain(..).map(|it| (self.committer, it)));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FreshTrees {
+    in_doubt: Mutex<Vec<(Member, FreshTree)>>,
     handles: Mutex<HashMap<TreeId, Weak<Handle>>>,
     /// Held shared from making a tree until its handle is listed.
     making: RwLock<()>,
@@ -173,6 +207,7 @@ impl Database {
     /// The trees that are this instance's to reclaim, if no row keeps them.
     async fn trees_beyond_attaching(&self) -> Result<Vec<TreeId>> {
         let shared = &self.0;
+        shared.fresh.in_doubt.lock().retain(|&(committer, _)| !self.has_evicted(committer));
         let mut listed = shared.forest.trees().await?;
         // In a copy, the primary decides what becomes of its trees.
         let has_say = self.is_primary() || shared.runtime.planted(Bug("StandbyReclaimsTrees"));

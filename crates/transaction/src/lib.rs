@@ -46,7 +46,7 @@
 //! 3. **A snapshot is a cut through the logical clock**, with every conflicting pair of commits on
 //!    the proper sides of it. One that might not be is given up. (`snapshot`)
 //! 4. **A tree is reclaimed only when no committed row keeps it** and its maker can no longer
-//!    commit one. (`fresh`)
+//!    commit one, or have another member do so. (`fresh`)
 //! 5. **A leaf that lacks a key defers to the runs,** of any published generation from its last trim on.
 //!    A read of runs keeps their generation, and the commit checks that under the latch too: by value
 //!    alone, a key that was inserted and flushed meanwhile would still look absent. Of the flushes that have a key
@@ -122,7 +122,7 @@ pub use dirt::{Dirt, DirtMeter};
 pub use error::{Error, Result};
 pub use fetches::Fetched;
 pub use footprints::{Footprint, FootprintMeter, RowSample, SampledRow};
-pub use fresh::FreshTree;
+pub use fresh::{FreshTree, TreesInDoubt};
 pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
 pub use ingested_run::{FlushRequest, IngestedRun, IngestedRunReader};
@@ -141,7 +141,7 @@ pub use settings::Settings;
 pub use snapshot::{Cut, Departure, ExportedSnapshot, Handover, StoredCut, era_of};
 pub use speculation::{Admission, Columns, CompareRows};
 pub use stream::{Attachment, LoggedCommit, commits_of};
-pub use transaction::{Aside, KeptSnapshot, Premise, Transaction};
+pub use transaction::{Aside, KeptSnapshot, Premise, RootChange, Transaction};
 pub use writes::Savepoint;
 
 /// The longest key. It leaves room for the marks that an overflow value's pieces add to it.

@@ -305,16 +305,21 @@ impl ReadSet {
         !self.segments.is_empty()
     }
 
-    /// The keys that were looked up, for another member to check.
+    /// All of them, for another member to check.
     pub fn as_assumptions(&self) -> impl Iterator<Item = Assumption> {
-        self.points.iter().enumerate().map(|(index, point)| {
+        let ranges = self.segments.iter().map(|Segment { tree, range, rows, .. }| {
+            let rows = rows.iter().map(|(key, value)| (key.into(), value.to_vec())).collect();
+            Assumption::new(*tree, &range.low, Fact::Rows { high: range.high.clone(), rows })
+        });
+        let points = self.points.iter().enumerate().map(|(index, point)| {
             let fact = match self.value(index) {
                 None => Fact::Absent,
                 Some(_) if point.is_any_value => Fact::Present,
                 Some(value) => Fact::Stored(value.to_vec()),
             };
             Assumption::new(point.tree, self.point_rows.row(index).0, fact)
-        })
+        });
+        points.chain(ranges)
     }
 
     #[inline(always)]

@@ -137,7 +137,7 @@ impl Transaction {
         Ok(cursor.deliver(limit))
     }
 
-    async fn scan_leaf(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
+    pub(crate) async fn scan_leaf(&mut self, cursor: &mut Cursor, limit: usize) -> Result<Rows> {
         self.attempt.leaves_scanned += 1;
         self.will_write |= cursor.intent == Intent::Write;
         if !self.will_write && self.is_long(&self.attempt) {

@@ -15,13 +15,16 @@ use conclave_plan::replication::{Record, SerialPlace};
 use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
 use conclave_transaction::{Transaction, TreeId};
 use conclave_types::codec;
+use futures::future::BoxFuture;
 
 use super::Changer;
 use crate::activity::Stage;
 use crate::executor::Executor;
 use crate::large::bulk_transaction::BulkTransaction;
 use crate::large::newcomers::{altered_names, note_names, remarks};
+use crate::locks::held::TransactionLocks;
 use crate::locks::table_lock::removal_of_all;
+use crate::{Engine, Identity};
 
 /// If writers are quicker than the rounds, they have to wait for a long one in the end.
 const ROUNDS_MAX: usize = 16;
@@ -287,8 +290,15 @@ async fn write_system_rows(executor: &mut Executor<'_>, transaction: &mut Transa
     }
 }
 
+/// Has the hub commit a change of the catalog. It returns false if that is left to be done here.
+pub type CatalogSender = for<'a> fn(
+    &'a Engine,
+    (&'a mut Transaction, &'a mut TransactionLocks),
+    &'a Identity,
+) -> BoxFuture<'a, Flow<bool>>;
+
 impl Settled {
-    pub async fn commit(self, executor: &mut Executor<'_>) -> Flow<()> {
+    pub async fn commit(self, executor: &mut Executor<'_>, send: CatalogSender) -> Flow<()> {
         let mut transaction = executor.engine.database().begin();
         transaction.time_with(executor.work.transaction.stopwatch().clone());
         let passes = loop {
@@ -297,7 +307,11 @@ impl Settled {
                     Ok(notes) => notes,
                     Err(passes) => break passes,
                 };
-            match self.attempt(executor, &mut transaction).await {
+            let outcome = match self.prepare(executor, &mut transaction).await {
+                Ok(true) => commit_through(send, executor, &mut transaction).await,
+                other => other,
+            };
+            match outcome {
                 Ok(true) => return Ok(()),
                 Ok(false) => break Vec::new(),
                 Err(Stop::Detour(Detour::Locked)) => transaction.rewind(),
@@ -311,8 +325,8 @@ impl Settled {
         executor.locking().await_passes(&passes).await.and(Err(Stop::Retry(RetryCause::Conflict)))
     }
 
-    /// Returns false if the bulk transaction has to run again.
-    async fn attempt(
+    /// Gives `transaction` all that is to be committed. Returns false if the bulk transaction has to run again.
+    async fn prepare(
         &self,
         executor: &mut Executor<'_>,
         transaction: &mut Transaction,
@@ -385,6 +399,20 @@ impl Settled {
         Box::pin(write_system_rows(executor, transaction)).await?;
         let is_noticed = catalog.is_private || !executor.work.transaction.has_ingested_runs();
         assert!(is_noticed, "invariant 3: a patch is listed without a new schema version");
-        Ok(transaction.commit().await.map(|()| true)?)
+        Ok(true)
     }
+}
+
+async fn commit_through(
+    send: CatalogSender,
+    executor: &mut Executor<'_>,
+    transaction: &mut Transaction,
+) -> Flow<bool> {
+    let (engine, identity) = (executor.engine, executor.identity()?);
+    let change = transaction.root_change();
+    if !send(engine, (transaction, &mut executor.work.locks), identity).await? {
+        transaction.commit().await?;
+    }
+    engine.database().share(change).await;
+    Ok(true)
 }

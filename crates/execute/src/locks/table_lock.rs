@@ -13,10 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{
-    Catalog, Edit, Exclusion, Holder, Object, Oid, Table, TableLock, TableLockTarget, write_change,
+    Catalog, Edit, Exclusion, Holder, Object, Oid, SchemaVersion, Table, TableLock,
+    TableLockTarget, write_change,
 };
 use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
+use conclave_routing::{ProposedLocks, Verdict};
 use conclave_runtime::Bug;
 use conclave_transaction::{Error, Transaction, TreeId};
 
@@ -159,12 +161,23 @@ pub(crate) async fn change_table_locks(
         decide: &impl Fn(&Catalog) -> Vec<Edit>,
     ) -> Flow<Arc<Catalog>> {
         let mut catalog = engine.read_catalog(transaction).await?;
-        for edit in decide(&catalog) {
+        let (version, mut edits) = (catalog.version, decide(&catalog));
+        // Otherwise a table lock might be committed after it has been released.
+        if edits.is_empty() && engine.catalogs().may_change_late(version) {
+            engine.runtime().probe("sql: a change of table locks in doubt was shut out");
+            edits.push(empty_edit(engine));
+        }
+        for edit in edits {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
+        let (database, change) = (engine.database().clone(), transaction.root_change());
         // Whatever became of the table lock, the transaction that wants it has had no effect.
-        match transaction.commit().await {
-            Ok(()) => Ok(catalog),
+        match commit_at_hub(engine, transaction, version).await {
+            // Others may be waiting for its holder.
+            Ok(()) => {
+                engine.runtime().spawn(async move { database.share(change).await });
+                Ok(catalog)
+            }
             Err(Error::Unknown) => Err(Error::Unavailable.into()),
             Err(error) => Err(error.into()),
         }
@@ -176,6 +189,37 @@ pub(crate) async fn change_table_locks(
             other => return other,
         }
     }
+}
+
+/// It only raises the schema version.
+fn empty_edit(engine: &Engine) -> Edit {
+    let holder = Holder { member: engine.database().me(), token: 0, is_role: false };
+    let (target, excludes) = (TableLockTarget::Shared(TreeId::ROOT, 0), Exclusion::Writers);
+    Edit::Remove(Object::TableLock(TableLock { target, holder, excludes }))
+}
+
+/// For a transaction without locks, which has read this `version`. If it cannot be sent, it commits here.
+async fn commit_at_hub(
+    engine: &Engine,
+    transaction: &mut Transaction,
+    version: SchemaVersion,
+) -> Result<(), Error> {
+    let (router, no_locks) = (engine.router(), |_: &Transaction| ProposedLocks::default());
+    if let Some(proposed) = router.proposal_of_catalog(transaction, no_locks).await? {
+        let mut doubt = scopeguard::guard(true, |is_in_doubt| {
+            if is_in_doubt && !engine.runtime().planted(Bug("LateTableLockStays")) {
+                engine.catalogs().expect_late_change(version);
+            }
+        });
+        let verdict = router.propose(transaction, &proposed).await;
+        *doubt = verdict == Err(Error::Unknown);
+        match verdict? {
+            Verdict::Stands => return Ok(()),
+            Verdict::Refuted => return Err(Error::Conflict),
+            Verdict::Queued | Verdict::Declined => {}
+        }
+    }
+    transaction.commit().await
 }
 
 /// Takes, awaits and gives up holds for an executor's transaction.

@@ -225,13 +225,12 @@ fn an_instance_that_falls_silent_with_the_schema_holds_the_others_up_only_until_
     });
 }
 
-/// P29. Every transaction reads the schema's version, and only the silent instance has it.
+/// P29. Every transaction reads the schema's version.
 #[test]
-#[should_panic(expected = "it waited for the eviction")]
-fn known_issue_other_tables_are_served_while_an_instance_is_silent_with_the_schema() {
-    simulate(0..1, |world| async move {
+fn other_tables_are_served_while_an_instance_is_silent_with_the_schema() {
+    simulate(0..4, |world| async move {
         let wait = wait_behind_a_silent_change_of_schema(&world).await;
-        assert!(wait < SECOND, "it waited for the eviction");
+        assert!(wait < SECOND / 4, "it waited for the eviction");
     });
 }
 

@@ -69,6 +69,7 @@ mod schema;
 mod second_copies;
 mod shape;
 mod shelves;
+mod silent_changes;
 mod sites;
 mod stages;
 mod stalls;

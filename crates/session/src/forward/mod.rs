@@ -19,7 +19,7 @@ mod reply;
 mod stage;
 mod worker;
 
-pub(super) use self::batch::send_batch;
+pub(super) use self::batch::{send_batch, send_catalog_change};
 pub(super) use self::doubt::{CANCEL_LAG, keeping_locks};
 pub(super) use self::forwarding::{Forwarding, Halt};
 pub(super) use self::hub::ForwardedRequest;

@@ -16,7 +16,7 @@ use conclave_value::SqlError;
 use super::route::{is_given_up, wait_limits};
 use super::{Ended, Ending, Phase, SLOW_ATTEMPT, Script, Site};
 use crate::command::Block;
-use crate::forward::send_batch;
+use crate::forward::{send_batch, send_catalog_change};
 use crate::respond::fail_portal_of;
 use crate::step::Step;
 
@@ -135,8 +135,14 @@ impl Script {
     ) -> Flow<()> {
         loop {
             self.work.transaction.check_notes_for(Some(self.work.locks.claimant()));
+            let commits_here = ending == Ending::Committed && origin.is_some();
+            let change = (commits_here && self.work.attempt.catalog.is_private)
+                .then(|| self.work.transaction.root_change());
             let outcome =
                 self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
+            if let (Some(change), Ok(())) = (change, &outcome) {
+                Box::pin(engine.database().share(change)).await;
+            }
             self.work.transaction.check_notes_for(None);
             let Err(Stop::Detour(Detour::Locked)) = outcome else { return outcome };
             self.phase = Phase::Running;
@@ -164,6 +170,12 @@ impl Script {
             self.begin_commit();
         }
         let (work, commits) = (&mut self.work, ending == Ending::Committed);
+        if let Some(identity) = identity.filter(|_| commits && work.attempt.catalog.is_private)
+            && send_catalog_change(engine, (&mut work.transaction, &mut work.locks), identity)
+                .await?
+        {
+            return Ok(());
+        }
         if let Some(identity) = identity.filter(|_| work.transaction.row_of_batch().is_some())
             && Box::pin(send_batch(engine, work, identity, commits)).await?
         {
@@ -372,7 +384,7 @@ async fn commit_bulk_transaction(executor: &mut Executor<'_>, phase: &mut Phase)
     // Others' rows may have got values from its own sequences meanwhile.
     executor.drawing().store_places()?;
     *phase = Phase::InDoubt;
-    settled.commit(executor).await
+    settled.commit(executor, send_catalog_change).await
 }
 
 fn answer_with(mut error: SqlError, executor: &mut Executor<'_>) -> Flow<()> {

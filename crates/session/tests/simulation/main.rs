@@ -7,6 +7,7 @@ mod activity;
 mod answered_writes;
 mod batches;
 mod bulk_transactions;
+mod catalog_at_hub;
 mod check;
 mod connection;
 mod cursors;

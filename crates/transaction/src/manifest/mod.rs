@@ -70,6 +70,8 @@ enum News {
     Edited(Notice),
     /// Trees have been dropped or destroyed, whose pages or runs are for their makers to free.
     Reclaimable,
+    /// From level 6 on: the leaves of these keys of the root tree should be fetched.
+    RootChanged(Vec<crate::KeyBuffer>),
 }
 
 /// An edit, and the header that it led to.
@@ -309,6 +311,10 @@ impl Database {
         self.announce(News::Reclaimable).await;
     }
 
+    pub(crate) async fn announce_root_change(&self, keys: Vec<crate::KeyBuffer>) {
+        self.announce(News::RootChanged(keys)).await;
+    }
+
     async fn announce(&self, news: News) {
         let (membership, message) = (&self.0.membership, codec::encode(&news));
         let (view, mesh) = (membership.view(), membership.mesh());
@@ -336,6 +342,7 @@ impl Database {
                 match (database, news) {
                     (None, _) => {}
                     (Some(database), News::Reclaimable) => database.0.fresh.reclaim_soon(),
+                    (Some(database), News::RootChanged(keys)) => database.fetch_root(&keys).await,
                     (Some(database), News::Edited(notice)) => {
                         if let Err(error) = database.heed(notice).await {
                             tracing::debug!(%error, "a manifest was left as it was");
@@ -381,6 +388,11 @@ impl Database {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn news_of_the_root_tree_keep_their_bytes() {
+        assert_eq!(codec::encode(&News::RootChanged(vec![b"k"[..].into()])), b"\x02\x01\x01k");
+    }
 
     #[test]
     fn fuzz_notices() {

@@ -8,6 +8,7 @@ mod prefetch;
 mod premise;
 mod proof;
 mod restart;
+mod root_change;
 pub(crate) mod serial_queue;
 mod snapshot;
 mod speculate;
@@ -24,6 +25,7 @@ use futures::FutureExt;
 use self::anchor::Anchor;
 use self::locking::Locking;
 pub use self::premise::Premise;
+pub use self::root_change::RootChange;
 pub use self::snapshot::{Aside, KeptSnapshot};
 use crate::access_set::Landmarks;
 use crate::bulk_transaction::BulkTransaction;
@@ -470,7 +472,9 @@ impl Transaction {
         intent: Intent,
         mut lead: Option<Lead>,
     ) -> Result<Found> {
-        let mut wants = [Want::new(tree, key, Side::At, intent.mode())];
+        // Only a commit takes the root tree from the others, and perhaps not here (`root_change`).
+        let mode = if tree == TreeId::ROOT { Mode::Shared } else { intent.mode() };
+        let mut wants = [Want::new(tree, key, Side::At, mode)];
         let mut patience = self.database.patience();
         while lead.is_none() {
             patience.check(&self.database.0.runtime)?;

@@ -111,6 +111,12 @@ impl Transaction {
         Box::pin(self.escalate(failed, long, wide)).await
     }
 
+    /// Whether it has lost so often that it needs the measures which work only on this member.
+    pub(crate) fn may_have_insisted(&self) -> bool {
+        let is_wide = self.attempt.proposal.reads.len() > WIDE_READS;
+        self.conflicts >= if is_wide { 2 } else { CONFLICTS_BEFORE_INSISTING }
+    }
+
     pub(crate) fn is_long(&self, attempt: &Attempt) -> bool {
         attempt.is_outgrown || attempt.leaves_scanned > self.database.0.settings.long_read_leaves
     }

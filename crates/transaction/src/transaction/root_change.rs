@@ -1,0 +1,78 @@
+//! Changes of the root tree, which another member had better commit.
+//!
+//! Every transaction reads that tree. A member that fell silent with one of its leaves to itself would hold all others up
+//! until its eviction. So a small change is exported like a batch, to the member that busy work waits for anyway.
+//! And whoever has committed it, all members fetch its leaves at once, and not only when they next need them.
+
+use std::time::Duration;
+
+use conclave_pages::Mode;
+use conclave_tree::{Side, TreeId, Want};
+use conclave_types::{Level, Member};
+
+use crate::fresh::TreesInDoubt;
+use crate::{ChangePart, Database, KeyBuffer, Transaction};
+
+/// Of its reads and writes together. A larger one would take the time of that member's own work.
+const EXPORTED_BYTES_MAX: usize = 1 << 20;
+
+const SHARED_KEYS_MAX: usize = 64;
+/// Only a failure makes the members take longer to fetch a few leaves.
+const SHARING_PATIENCE: Duration = Duration::from_millis(50);
+
+/// Some keys that a commit has written in the root tree.
+#[must_use]
+pub struct RootChange(Vec<KeyBuffer>);
+
+impl Database {
+    /// Has every member fetch its leaves, so that none needs the committer for that.
+    pub async fn share(&self, RootChange(keys): RootChange) {
+        if !keys.is_empty() {
+            _ = self.0.runtime.timeout(SHARING_PATIENCE, self.announce_root_change(keys)).await;
+        }
+    }
+
+    pub(crate) async fn fetch_root(&self, keys: &[KeyBuffer]) {
+        let want = |key| Want::new(TreeId::ROOT, key, Side::At, Mode::Shared);
+        let mut wants = Vec::from_iter(keys.iter().map(|key| want(key)));
+        let mut claim = self.0.pages.claim(self.0.pages.age_now());
+        // Whoever needs them will try again.
+        _ = self.0.forest.acquire(&mut claim, &mut wants).await;
+    }
+}
+
+impl Transaction {
+    /// For [`Database::share`], once it has committed.
+    pub fn root_change(&self) -> RootChange {
+        let writes = self.attempt.proposal.writes.iter();
+        let own = writes.filter(|it| it.tree == TreeId::ROOT && self.level() >= Level::V0_6);
+        RootChange(own.take(SHARED_KEYS_MAX).map(|it| it.key.into()).collect())
+    }
+
+    /// Whether it changes the root tree, and all that its commit needs can be exported.
+    pub fn is_portable_root_change(&self) -> bool {
+        let proposal = &self.attempt.proposal;
+        let is_only_rows = proposal.ingested.is_empty()
+            && proposal.attachments.iter().all(|it| ChangePart::is_one(it))
+            && !proposal.change_log.has_spilled()
+            && proposal.rekeyed.is_empty()
+            && !proposal.writes.touches(TreeId::MANIFESTS);
+        let needs_this_member = self.origin.is_some()
+            || !proposal.locks.watches.is_empty()
+            || proposal.when_durable.is_some()
+            || proposal.request.is_local
+            || self.may_have_insisted();
+        proposal.writes.touches(TreeId::ROOT)
+            && is_only_rows
+            && !needs_this_member
+            && !self.is_on_snapshot()
+            && proposal.memory_bytes() <= EXPORTED_BYTES_MAX
+            && self.database.is_primary()
+            && self.level() >= Level::V0_6
+    }
+
+    /// Must precede sending it to `committer`, which may attach its new trees even after this member has stopped waiting.
+    pub fn keep_trees_for(&self, committer: Member) -> TreesInDoubt {
+        TreesInDoubt::new(&self.database, committer, self.attempt.proposal.attached.clone())
+    }
+}
