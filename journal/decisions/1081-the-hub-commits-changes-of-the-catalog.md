@@ -16,6 +16,8 @@ The change travels as a batch does, with its reads as assumptions, so its outcom
 - **A commit can come late.** A new tree is kept until the hub has answered or is evicted. A table lock in doubt is shut out by raising the version, or its release might find nothing and the lock then stay for good.
 - **A loser stays at home.** Claims and priorities work only where the commit is, so a change that has lost often is committed by its origin.
 
+It takes more steps, which made a `TRUNCATE` on saturated machines overdue. So a change stays at its origin if the roll call takes over 0.25 s.
+
 **What is left.** A change with ingested runs, new keys for rows or over 1 MiB is committed by its origin. Work at other instances, and at other homes, waits if the silent one is recalled from or is the lock master of the leaf at that moment.
 
 **A wrong guess.** In the test's first form payments waited 0.45 to 1.2 s, which was put down to the silent lock master. It was the simulator's tiny log, which fills up since no checkpoint ends while a member is silent.

@@ -104,9 +104,9 @@ impl Router {
         let Some(hub) = self.other_owner(TreeId::ROOT, &[]).filter(|_| is_portable) else {
             return Ok(None);
         };
-        // The hub will do this too. But whoever gives up here knows that nothing has happened.
-        transaction.let_go();
-        self.database().forest().pages().call_roll().await?;
+        if !transaction.are_members_prompt().await? {
+            return Ok(None);
+        }
         self.database().runtime().probe("routing: a change of the catalog was left to the hub");
         self.proposal_for(hub, transaction, locks, true).await
     }

@@ -341,7 +341,9 @@ impl Transaction {
         let waiting = self.stopwatch.wait(Wait::PageTransfer);
         // Every transaction reads the root tree. Recalling it from all instances while one
         // is silent would hold them all up until its eviction; this holds up only us.
-        if wants.iter().any(|it| it.tree == TreeId::ROOT && it.mode == Mode::Exclusive) {
+        if wants.iter().any(|it| it.tree == TreeId::ROOT && it.mode == Mode::Exclusive)
+            && !std::mem::take(&mut self.attempt.has_called_roll)
+        {
             shared.pages.call_roll().await?;
         }
         shared.forest.acquire(&mut self.claim, &mut wants).await?;

@@ -107,6 +107,8 @@ pub(crate) struct Attempt {
     first_read: Option<FirstRead>,
     pub leaves_scanned: usize,
     is_outgrown: bool,
+    /// Just now, for its commit.
+    has_called_roll: bool,
     piece_counts: PieceCounts,
     /// Holds a value that `get` returns, if nothing else does.
     value: Vec<u8>,
@@ -139,11 +141,13 @@ impl Attempt {
             first_read: _,
             leaves_scanned,
             is_outgrown,
+            has_called_roll,
             piece_counts,
             value,
         } = self;
         proposal.clear();
         landmarks.clear();
+        *has_called_roll = false;
         (*snapshot, *read_ahead, *premise, *bulk_transaction) = Default::default();
         (*unconfirmed, *prefetched, *waited_for_a_priority, *is_outgrown) = Default::default();
         (*awaits_room_until, *changed_tree, *leaves_scanned) = Default::default();

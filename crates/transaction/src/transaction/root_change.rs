@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use conclave_pages::Mode;
+use conclave_runtime::Instant;
 use conclave_tree::{Side, TreeId, Want};
 use conclave_types::{Level, Member};
 
 use crate::fresh::TreesInDoubt;
-use crate::{ChangePart, Database, KeyBuffer, Transaction};
+use crate::{ChangePart, Database, KeyBuffer, Result, Transaction};
 
 /// Of its reads and writes together. A larger one would take the time of that member's own work.
 const EXPORTED_BYTES_MAX: usize = 1 << 20;
@@ -20,14 +21,17 @@ const SHARED_KEYS_MAX: usize = 64;
 /// Only a failure makes the members take longer to fetch a few leaves.
 const SHARING_PATIENCE: Duration = Duration::from_millis(50);
 
-/// Some keys that a commit has written in the root tree.
+/// Where a step takes longer, the further ones of exporting and sharing might make a request overdue.
+const SLOW_STEP: Duration = Duration::from_millis(250);
+
+/// Some keys that a commit has written in the root tree, and when it began.
 #[must_use]
-pub struct RootChange(Vec<KeyBuffer>);
+pub struct RootChange(Vec<KeyBuffer>, Instant);
 
 impl Database {
     /// Has every member fetch its leaves, so that none needs the committer for that.
-    pub async fn share(&self, RootChange(keys): RootChange) {
-        if !keys.is_empty() {
+    pub async fn share(&self, RootChange(keys, began): RootChange) {
+        if !keys.is_empty() && self.0.runtime.now() - began < SLOW_STEP {
             _ = self.0.runtime.timeout(SHARING_PATIENCE, self.announce_root_change(keys)).await;
         }
     }
@@ -46,7 +50,19 @@ impl Transaction {
     pub fn root_change(&self) -> RootChange {
         let writes = self.attempt.proposal.writes.iter();
         let own = writes.filter(|it| it.tree == TreeId::ROOT && self.level() >= Level::V0_6);
-        RootChange(own.take(SHARED_KEYS_MAX).map(|it| it.key.into()).collect())
+        let keys = own.take(SHARED_KEYS_MAX).map(|it| it.key.into());
+        RootChange(keys.collect(), self.database.0.runtime.now())
+    }
+
+    /// Calls the roll, as its committer would. But whoever gives up here knows that nothing has happened. If that
+    /// has taken long, it had better commit here.
+    pub async fn are_members_prompt(&mut self) -> Result<bool> {
+        self.let_go();
+        let (shared, began) = (&self.database.0, self.database.0.runtime.now());
+        shared.pages.call_roll().await?;
+        let are_prompt = shared.runtime.now() - began < SLOW_STEP;
+        self.attempt.has_called_roll = !are_prompt;
+        Ok(are_prompt)
     }
 
     /// Whether it changes the root tree, and all that its commit needs can be exported.
