@@ -36,6 +36,8 @@ const PASS_ROWS: Range<usize> = 1 << 28..1 << 29;
 const YOUNGEST_TRANSFERS: u64 = 1 << 21;
 /// A pass has a slice for each connection, within these sizes. Their commits take turns.
 const SLICE_ROWS: Range<usize> = 1 << 19..1 << 25;
+/// Between machines a commit's turn lasts as long as it takes one connection to send so many rows.
+const ROWS_PER_COMMIT_TIME: usize = 1 << 18;
 /// Of one machine, and of all together.
 const CONNECTIONS_PER_HOST: usize = 3;
 const ALL_CONNECTIONS_PER_HOST: usize = 8;
@@ -294,8 +296,7 @@ impl Bench {
             })
         };
         let runs = try_join_all((0..threads).map(sort_run)).await?;
-        let rows = runs[0].len() * threads / self.loading_connections();
-        let step = rows.clamp(SLICE_ROWS.start, SLICE_ROWS.end).div_ceil(threads);
+        let step = self.slice_rows(runs[0].len() * threads).div_ceil(threads);
         let first = if age.start == 0 { FIRST_SLICE_ROWS.div_ceil(threads) } else { step };
         let starts = runs[0].iter().copied().skip(first).step_by(step);
         // Transfers of one rank are in no order of key, and slices that overlap have to be merged.
@@ -311,6 +312,16 @@ impl Bench {
             }
         };
         Ok(Pass { table, runs, cuts, is_first: age.start == 0, earlier })
+    }
+
+    /// For a pass of so many `rows`. Where several machines load, more slices would spend longer in the queue of
+    /// commits than they save in sending.
+    fn slice_rows(&self, rows: usize) -> usize {
+        let least = match self.options.share.count as usize {
+            1 => 0,
+            machines => (machines * rows * ROWS_PER_COMMIT_TIME).isqrt(),
+        };
+        (rows / self.loading_connections()).max(least).clamp(SLICE_ROWS.start, SLICE_ROWS.end)
     }
 
     fn loading_connections(&self) -> usize {
