@@ -31,7 +31,7 @@ const BLOCK: u64 = BLOCK_SIZE as u64;
 impl Control {
     /// Finds and clears the extents that `file` needs to reach `size`. They stay free until a record says
     /// otherwise, so a crash leaves nothing to undo. The caller must hold `changing`.
-    /// Those of a large growth come `zeroed`.
+    /// Those of a run or of a large growth come `zeroed` and stamped.
     pub(super) async fn allocate(
         &self,
         file: &FileMap,
@@ -60,15 +60,6 @@ impl Control {
                 self.blank(register, blocks, |index| extents.data.mirrors(index - first)).await?;
             }
             None if is_zeroed => {}
-            None if has_grown && self.will_be_filled(file, size) => {
-                let (last, extent_size) = (extents.data.len() - 1, node.root.extent_size);
-                let (mirrors, bytes) =
-                    (extents.data.mirrors(last), size % extent_size..extent_size);
-                let rest = Span { mirrors, shadows: Mirrors::new(), bytes };
-                let puts = node.disks.puts(&rest, Payload::Zeros(rest.len() as u64));
-                node.disks.write(&Vec::from_iter(puts), Priority::Read).await?;
-                node.runtime.probe("storage: a run was given extents as they were");
-            }
             None => self.zero(runs).await?,
         }
         if file.is_ring() && file.size == 0 && has_grown {
@@ -76,10 +67,21 @@ impl Control {
             self.mark_untouched(&extents.data, &(&extents.data.disks() - &voting)).await?;
         }
         // A disk rolled back to before the zeros would show another file's data, or what was cut off.
-        if has_grown || file.options.kind == Kind::Plain && size > file.size {
+        if has_grown && !is_zeroed || file.options.kind == Kind::Plain && size > file.size {
             extents.zeroing.stamp = node.stamps.raise().await?;
         }
         Ok(extents)
+    }
+
+    /// Zeroes only that part of the last of the `extents` which lies beyond a file of `size`.
+    pub(super) async fn zero_beyond(&self, size: u64, extents: &NewExtents) -> Result<(), Error> {
+        let (disks, extent_size) = (&self.node.disks, self.node.root.extent_size);
+        let mirrors = extents.data.mirrors(extents.data.len() - 1);
+        let rest = Span { mirrors, shadows: Mirrors::new(), bytes: size % extent_size..extent_size };
+        let puts = disks.puts(&rest, Payload::Zeros(rest.len() as u64));
+        disks.write(&Vec::from_iter(puts), Priority::Read).await?;
+        self.node.runtime.probe("storage: a run was given extents as they were");
+        Ok(())
     }
 
     /// See [`DiskGroup::size_to_fill`](crate::DiskGroup::size_to_fill). Earlier releases ask only for whole extents.

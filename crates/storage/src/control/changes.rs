@@ -20,17 +20,21 @@ use crate::{BlockFormat, Error, File, FileMap, Purpose};
 const NAME_LENGTH_MAX: usize = 255;
 
 /// The locks of one change.
-struct Turn<'a> {
-    changing: MutexGuard<'a, ()>,
-    queues: [Option<MutexGuard<'a, ()>>; 2],
+pub(super) struct Turn<'a> {
+    _changing: MutexGuard<'a, ()>,
+    _next: MutexGuard<'a, ()>,
+    _tidying: Option<MutexGuard<'a, ()>>,
+}
+
+impl Purpose {
+    pub(super) fn can_wait(self) -> bool {
+        matches!(self, Self::Tidying | Self::Merging)
+    }
 }
 
 impl FileChange {
     fn can_wait(self) -> bool {
-        let (Self::Create { purpose, .. } | Self::Extend { purpose, .. }) = self else {
-            return false;
-        };
-        matches!(purpose, Purpose::Tidying | Purpose::Merging)
+        matches!(self, Self::Create { purpose, .. } | Self::Extend { purpose, .. } if purpose.can_wait())
     }
 }
 
@@ -78,7 +82,7 @@ impl Control {
                     return Err(Error::WouldShrink { name: name.to_owned(), size: file.size });
                 }
                 let (_turn, zeroed) =
-                    self.zero_if_large(turn, request, (&file, size, purpose)).await?;
+                    self.zero_ahead(turn, request, (&file, size, purpose)).await?;
                 let file = self.find_id(file.id).map.expect("at most it has moved");
                 let began_in = self.zero_tail_for_resyncs(&file).await?;
                 let mut extents = self.allocate(&file, (size, purpose), zeroed).await?;
@@ -110,13 +114,16 @@ impl Control {
         }
     }
 
+    pub(super) async fn take_turn(&self, can_wait: bool) -> Turn<'_> {
+        let _tidying = OptionFuture::from(can_wait.then(|| self.tidying.lock())).await;
+        let _next = self.next_change.lock().await;
+        Turn { _changing: self.changing.lock().await, _next, _tidying }
+    }
+
     /// A file that is busy waits, but without keeping other files waiting.
     async fn await_turn(&self, name: &str, change: FileChange) -> (Turn<'_>, Option<Arc<FileMap>>) {
         loop {
-            let tidying = OptionFuture::from(change.can_wait().then(|| self.tidying.lock())).await;
-            let next = self.next_change.lock().await;
-            let changing =
-                Turn { changing: self.changing.lock().await, queues: [Some(next), tidying] };
+            let changing = self.take_turn(change.can_wait()).await;
             let file = self.catalog.read(|catalog| catalog.named(name).cloned());
             let is_free = |catalog: &Catalog| !catalog.reserved().contains_key(name);
             match &file {
@@ -155,25 +162,24 @@ impl Control {
             return Err(Error::BadCopies(options.copies));
         }
         let file = FileMap::empty(self.catalog.read(Catalog::next_file), name, options);
-        let (_turn, zeroed) = self.zero_if_large(turn, request, (&file, size, purpose)).await?;
+        let (_turn, zeroed) = self.zero_ahead(turn, request, (&file, size, purpose)).await?;
         let extents = self.allocate(&file, (size, purpose), zeroed).await?;
         self.commit(Record::Create { request, name: name.to_owned(), options, size, extents })
             .await?;
         Ok(self.catalog.read(|catalog| catalog.named(name).expect("it was just made").id))
     }
 
-    async fn zero_if_large<'a>(
+    async fn zero_ahead<'a>(
         &'a self,
         turn: Turn<'a>,
         request: RequestId,
         growth @ (file, size, _): (&FileMap, u64, Purpose),
     ) -> Result<(Turn<'a>, Option<NewExtents>), Error> {
-        if !self.is_large_growth(file, size) {
+        if !self.is_zeroed_aside(file, size) {
             return Ok((turn, None));
         }
-        drop(turn.queues);
-        let (changing, extents) = self.zero_aside(turn.changing, request.member, growth).await?;
-        Ok((Turn { changing, queues: [None, None] }, Some(extents)))
+        let (turn, extents) = self.zero_aside(turn, request.member, growth).await?;
+        Ok((turn, Some(extents)))
     }
 
     /// A resync takes all that a file has gained since the disk's return for zeroed there (`metadata::tenure`).

@@ -1,4 +1,4 @@
-//! Zeroing the extents of a large growth, while other files change and disks come and go.
+//! Zeroing and stamping the extents of a run or of a large growth, while other files change and disks come and go.
 //!
 //! They are *reserved* meanwhile, in the control node's memory alone, so a crash leaves nothing to undo. No resync and
 //! no move knows of them. So a disk whose state changes is zeroed again, and a plan that no longer suits the disks is made anew.
@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use conclave_cluster::View;
 use conclave_types::{DiskId, Epoch, Member};
-use tokio::sync::MutexGuard;
 
 use super::Control;
+use super::changes::Turn;
 use crate::metadata::catalog::NewExtents;
 use crate::metadata::map::Run;
-use crate::{Error, FileMap, Placement, Purpose};
+use crate::{Error, FileMap, Placement, Purpose, RUN_FILE_PREFIX};
 
 /// The most that is zeroed while other changes wait, and the most that one disk is sent at a time.
 const PIECE_EXTENTS: u32 = 64;
@@ -29,20 +29,23 @@ impl Drop for Reservation<'_> {
 }
 
 impl Control {
-    pub(super) fn is_large_growth(&self, file: &FileMap, size: u64) -> bool {
-        file.options.placement == Placement::Pairs
-            && !self.will_be_filled(file, size)
-            && (size - file.size) / self.node.root.extent_size > PIECE_EXTENTS.into()
+    /// Zeros and a stamp each wait for the slowest of many disks. Runs are made by all members at once, and would
+    /// queue for that.
+    pub(super) fn is_zeroed_aside(&self, file: &FileMap, size: u64) -> bool {
+        let extent_size = self.node.root.extent_size;
+        let gained = size.div_ceil(extent_size) - file.size.div_ceil(extent_size);
+        let most_in_turn = if file.name.starts_with(RUN_FILE_PREFIX) { 0 } else { PIECE_EXTENTS };
+        file.options.placement == Placement::Pairs && gained > most_in_turn.into()
     }
 
-    /// Finds and zeroes what `file` needs to reach `size`. It gives up `changing` meanwhile, but nothing else
+    /// Finds, zeroes and stamps what `file` needs to reach `size`. It gives up its `turn` meanwhile, but nothing else
     /// changes a file of that name.
     pub(super) async fn zero_aside<'a>(
         &'a self,
-        mut changing: MutexGuard<'a, ()>,
+        mut turn: Turn<'a>,
         asker: Member,
         (file, size, purpose): (&FileMap, u64, Purpose),
-    ) -> Result<(MutexGuard<'a, ()>, NewExtents), Error> {
+    ) -> Result<(Turn<'a>, NewExtents), Error> {
         loop {
             let mut extents = self.plan(file, size, purpose)?;
             self.catalog.update(|catalog| catalog.reserve(&file.name, extents.runs()));
@@ -56,13 +59,18 @@ impl Control {
                 runs.retain(|run| done.get(&run.disk).copied() != since(&view, run.disk));
                 if runs.is_empty() {
                     extents.zeroing.began_in = view.epoch;
-                    return Ok((changing, extents));
+                    return Ok((turn, extents));
                 }
-                drop(changing);
-                if self.zero_in_pieces(runs, asker, &extents).await? {
+                drop(turn);
+                let is_zeroed = match self.will_be_filled(file, size) {
+                    true => self.zero_beyond(size, &extents).await.map(|()| true)?,
+                    false => self.zero_in_pieces(runs, asker, &extents).await?,
+                };
+                if is_zeroed {
+                    extents.zeroing.stamp = self.node.stamps.raise().await?;
                     done = view.disks.iter().map(|(id, disk)| (*id, disk.since)).collect();
                 }
-                changing = self.changing.lock().await;
+                turn = self.take_turn(purpose.can_wait()).await;
             }
         }
     }
