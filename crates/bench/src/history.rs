@@ -37,7 +37,7 @@ const YOUNGEST_TRANSFERS: u64 = 1 << 21;
 /// A pass has a slice for each connection, within these sizes. Their commits take turns.
 const SLICE_ROWS: Range<usize> = 1 << 19..1 << 25;
 /// Between machines a commit's turn lasts as long as it takes one connection to send so many rows.
-const ROWS_PER_COMMIT_TIME: usize = 1 << 18;
+const ROWS_PER_COMMIT_TIME: usize = 1 << 17;
 /// Of one machine, and of all together.
 const CONNECTIONS_PER_HOST: usize = 3;
 const ALL_CONNECTIONS_PER_HOST: usize = 8;

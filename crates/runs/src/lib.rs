@@ -112,7 +112,7 @@ pub struct Settings {
     pub segment_blocks: usize,
     /// The most that is written to a disk at once, since a commit's redo may have to wait behind it.
     pub write_blocks: usize,
-    /// The most that one level is read ahead of a long scan.
+    /// How far one level is read ahead of a scan, until that has become very long.
     pub read_ahead_blocks: usize,
     /// A compaction writes runs of this size, or larger ones for a tree of thousands.
     pub run_bytes: u64,

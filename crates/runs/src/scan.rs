@@ -20,6 +20,11 @@ use crate::list::{List, Malformed};
 use crate::run::{Run, first_overlapping};
 use crate::{Error, Levels, Result, Store};
 
+/// A layer that has been read so often is read in pieces so many times as large. Each costs a round trip, and no
+/// piece is then more than a fourteenth of what its scan has taken.
+const READS_OF_LONG_SCAN: usize = 64;
+const GROWTH_OF_LONG_SCAN: usize = 4;
+
 /// The newest entry for each key of a range, in one direction.
 pub struct Scan {
     direction: Direction,
@@ -52,6 +57,7 @@ struct Reader {
     /// How many blocks to read next. It doubles, so that short scans read little.
     read_ahead: usize,
     blocks_max: usize,
+    reads: usize,
 }
 
 /// Entries in ascending order, in one allocation.
@@ -104,6 +110,7 @@ impl Scan {
                     caches: false,
                     read_ahead,
                     blocks_max: usize::MAX,
+                    reads: 0,
                 };
                 sources.push(Source { reader, entries: Entries::default(), passed: 0, next: None });
             }
@@ -339,6 +346,7 @@ impl Reader {
             None => self.rest.advance_to(segment.keys.end(self.direction), self.direction),
         }
         self.read_ahead = self.read_ahead.saturating_mul(2);
+        self.reads += 1;
         Ok(())
     }
 
@@ -347,7 +355,9 @@ impl Reader {
         let (below, is_equal) = index.rank(&self.rest.low)?;
         let (start, end) = (below + usize::from(is_equal), index.rank(&self.rest.high)?.0 + 1);
         // The first two reads are of one block each, as a short scan may just straddle two.
-        let most = self.blocks_max.min(self.store().settings().read_ahead_blocks);
+        let is_long = self.priority == Priority::Read && self.reads >= READS_OF_LONG_SCAN;
+        let growth = if is_long { GROWTH_OF_LONG_SCAN } else { 1 };
+        let most = self.blocks_max.min(self.store().settings().read_ahead_blocks * growth);
         let count = (self.read_ahead / 2).clamp(1, most);
         (start < end).then_some(()).ok_or(Malformed)?;
         Ok(match self.direction {

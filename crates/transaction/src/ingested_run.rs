@@ -265,15 +265,23 @@ impl Database {
         ingested_run: &IngestedRun,
         direction: Direction,
     ) -> Result<Option<KeyBuffer>> {
-        if let Some(keys) = ingested_run.keys()
-            && self.is_left_to_runs(tree, &keys).await?
-        {
-            return Ok(None);
-        }
-        let mut reader = ingested_run.reader_of(KeyRange::all(), direction);
+        let Some(all) = ingested_run.keys() else { return Ok(None) };
+        let mut reader = ingested_run.reader_of(all, direction);
         while !reader.rest().is_empty() {
+            let mut doubtful = reader.rest().clone();
+            self.skip_left_to_runs(tree, &mut doubtful, direction).await?;
+            if doubtful.is_empty() {
+                break;
+            }
             let entries = reader.next(self).await?.ordered(direction);
-            let keys = Vec::from_iter(entries.iter().map(|(key, _)| key));
+            let keys = entries.iter().map(|(key, _)| key);
+            let keys = Vec::from_iter(keys.filter(|key| doubtful.contains(key)));
+            // A leaf over runs may have millions of a load's keys between two of its own.
+            if keys.is_empty() {
+                doubtful.advance_to(reader.rest().start(direction), direction);
+                reader = ingested_run.reader_of(doubtful, direction);
+                continue;
+            }
             let hidden = self.decided_by_leaves(tree, &keys).await?;
             let first =
                 if direction == Direction::Forward { hidden.first() } else { hidden.last() };

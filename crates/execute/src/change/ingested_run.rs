@@ -19,7 +19,7 @@ use crate::executor::{Frame, RowStore};
 use crate::retry::Space;
 
 /// A look-up costs a few round trips, however many keys it has.
-const BATCHES_PER_LOOK_UP: usize = 4;
+const BATCHES_PER_LOOK_UP: usize = 16;
 
 /// What is left to check of one foreign key of an ingested table, at the end of its statement.
 pub(super) enum Unchecked {

@@ -221,9 +221,12 @@ fn a_hold_that_admits_readers_is_caught() {
 /// L9.
 #[test]
 fn each_way_of_listing_an_ingested_run_wrongly_is_caught() {
-    for bug in
-        [Bug("PatchOverUnflushedLeaves"), Bug("IgnorePatches"), Bug("SnapshotsIgnorePatches")]
-    {
+    for bug in [
+        Bug("PatchOverUnflushedLeaves"),
+        Bug("IngestSkipsEntries"),
+        Bug("IgnorePatches"),
+        Bug("SnapshotsIgnorePatches"),
+    ] {
         catch_bug(bug, 0..100, the_office_is_struck);
     }
 }

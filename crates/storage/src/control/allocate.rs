@@ -77,7 +77,8 @@ impl Control {
     pub(super) async fn zero_beyond(&self, size: u64, extents: &NewExtents) -> Result<(), Error> {
         let (disks, extent_size) = (&self.node.disks, self.node.root.extent_size);
         let mirrors = extents.data.mirrors(extents.data.len() - 1);
-        let rest = Span { mirrors, shadows: Mirrors::new(), bytes: size % extent_size..extent_size };
+        let rest =
+            Span { mirrors, shadows: Mirrors::new(), bytes: size % extent_size..extent_size };
         let puts = disks.puts(&rest, Payload::Zeros(rest.len() as u64));
         disks.write(&Vec::from_iter(puts), Priority::Read).await?;
         self.node.runtime.probe("storage: a run was given extents as they were");

@@ -4,6 +4,7 @@
 //! second would be all, and a table can grow faster than that.
 
 use conclave_pages::Mode;
+use conclave_runtime::Bug;
 use conclave_tree::{Fetch, Generation, Side, TreeId, Want};
 use conclave_types::HashMap;
 use futures::future::try_join_all;
@@ -50,14 +51,28 @@ impl Database {
         Ok(copied.rows.overlaid(Direction::Forward, found.map(|(key, it)| (*key, it.as_deref()))))
     }
 
-    /// Whether one leaf has all of `range`, and leaves it to the runs.
-    pub(crate) async fn is_left_to_runs(&self, tree: TreeId, range: &KeyRange) -> Result<bool> {
+    /// Moves the start of `rest`, which is not empty, as far as its first leaf leaves every key to the runs.
+    pub(crate) async fn skip_left_to_runs(
+        &self,
+        tree: TreeId,
+        rest: &mut KeyRange,
+        direction: Direction,
+    ) -> Result<()> {
         let (source, forest) = ((tree, Fetch::Borrow), &self.0.forest);
-        let copies = forest.copy_leaves(source, &range.low, None, Direction::Forward, 1).await?;
+        let copies = forest.copy_leaves(source, &rest.low, Some(&rest.high), direction, 1).await?;
         let leaf = copies[0].leaf();
-        Ok(leaf.high().is_none_or(|high| &range.high[..] <= high)
-            && leaf.marks().trimmed > Generation::NONE
-            && leaf.range(&range.low, None).next().is_none())
+        let (keys, entries) = (leaf.keys(), leaf.range(&rest.low, Some(&rest.high)));
+        let mut entries = entries.filter(|_| !self.0.runtime.planted(Bug("IngestSkipsEntries")));
+        let edge = match direction {
+            Direction::Forward => entries.next().map_or(keys.high, |(key, _)| key.to_vec().into()),
+            Direction::Backward => {
+                entries.next_back().map_or(keys.low, |(key, _)| key_after(&key.to_vec()))
+            }
+        };
+        if leaf.marks().trimmed > Generation::NONE {
+            rest.advance_to(&edge, direction);
+        }
+        Ok(())
     }
 
     /// Those of these ascending keys for which the leaves do not defer to the runs.
