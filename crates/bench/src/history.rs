@@ -3,7 +3,8 @@
 //! Rows that come in order are written once, into full pages. But the history is made up in no
 //! order, and may be far larger than memory. So each row is stood for by eight bytes, and a table is
 //! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
-//! sends it as one `COPY`, which is large enough to be written straight into runs.
+//! sends it as one `COPY`, which is large enough to be written straight into runs. Whichever connection is free takes the next
+//! slice, also of the next pass, so a slow instance holds up no other.
 //!
 //! Shares and passes have equally many rows, so they may begin and end within an account. Each works out by itself
 //! what its accounts had before, and keeps nothing of any other.
@@ -14,10 +15,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::future::{try_join, try_join_all};
+use tokio::sync::{Mutex, mpsc};
 
 use crate::Bench;
 use crate::calendar::booked_at;
@@ -80,6 +82,24 @@ impl Item {
     /// For an entry, whose rank is its account.
     fn gain(self, transfer: Transfer) -> i64 {
         if transfer.payer as u64 == self.rank() { -transfer.amount } else { transfer.amount }
+    }
+
+    /// Makes an entry's row, given the account of the entry before it and the sum up to there.
+    fn enter(
+        self,
+        workload: Workload,
+        earlier: &Sums,
+        (account, sum): &mut (u64, Sum),
+    ) -> [i64; 6] {
+        if self.rank() != *account {
+            (*account, *sum) = (self.rank(), Sum::default());
+        }
+        let transfer = self.transfer(workload);
+        let (Transfer { bank, reference, .. }, gain) = (transfer, self.gain(transfer));
+        *sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
+        let earlier = earlier.of(*account);
+        let balance = OPENING_BALANCE + earlier.gain + sum.gain;
+        [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
     }
 }
 
@@ -154,6 +174,9 @@ struct Pass {
     /// What each of its accounts has in earlier ages and passes.
     earlier: Arc<Sums>,
 }
+
+/// What one connection is to send: a pass, the number of a slice, and what its first account has in the slices before.
+type Order = (Arc<Pass>, usize, Sum);
 
 impl Table {
     /// The `sample` is needed unless the share is all.
@@ -232,15 +255,23 @@ impl Table {
 impl Bench {
     /// Loads this machine's share.
     pub(crate) async fn load_history(&self, rows: &Arc<AtomicU64>) -> Result<()> {
-        let (history, mut start) = (self.history, 0);
-        ensure!(history == 0 || self.workload.accounts >> RANK_BITS == 0, "too many accounts");
-        while start < history {
-            let left = history - start;
-            let end = if left > YOUNGEST_TRANSFERS { history - left / 8 } else { history };
-            self.load_age(start..end, rows).await?;
-            start = end;
-        }
-        Ok(())
+        let has_room = self.history == 0 || self.workload.accounts >> RANK_BITS == 0;
+        ensure!(has_room, "too many accounts");
+        let (orders, taken) = mpsc::channel(1);
+        let (taken, connections) = (Arc::new(Mutex::new(taken)), self.loading_connections());
+        let carry_out = |connection| {
+            let instance = self.options.share.number as usize * connections + connection;
+            let (taken, rows) = (taken.clone(), rows.clone());
+            self.on_thread(move |bench| async move {
+                let mut loader = Loader::new(&bench, instance, &rows);
+                loop {
+                    let Some(order) = taken.lock().await.recv().await else { return Ok(()) };
+                    bench.send(&mut loader, order).await?;
+                }
+            })
+        };
+        let sending = try_join_all((0..connections).filter(|_| self.history > 0).map(carry_out));
+        try_join(self.order_all(orders, rows), sending).await.map(drop)
     }
 
     /// What these `accounts` have before the transfer of sequence `end`, and the first of them before that of `first_end`.
@@ -263,22 +294,28 @@ impl Bench {
         Ok(sums)
     }
 
-    /// One pass is sorted while the one before is sent.
-    async fn load_age(&self, age: Range<u64>, sent: &Arc<AtomicU64>) -> Result<()> {
-        let (share, mut sorted) = (self.options.share, None);
+    /// One pass is sorted while the one before is handed out.
+    async fn order_all(&self, orders: mpsc::Sender<Order>, sent: &AtomicU64) -> Result<()> {
+        let (history, share, mut sorted) = (self.history, self.options.share, None);
         let pass_rows = self.loading_connections() * SLICE_ROWS.end;
         let pass_rows = pass_rows.clamp(PASS_ROWS.start, PASS_ROWS.end) as u64;
-        for table in [Table::Transfers, Table::Entries] {
-            let rows = (age.end - age.start) * table.rows_per_transfer() as u64;
-            let passes = rows.div_ceil(pass_rows * share.count as u64) as i64;
-            let is_divided = table == Table::Entries && passes * share.count > 1;
-            let sample = is_divided.then(|| Sample::of(self.workload, age.clone()));
-            for pass in share.divided(passes) {
-                let sorting = self.sort(table, table.items_of(pass, sample.as_ref()), age.clone());
-                sorted = Some(try_join(sorting, self.send(sorted, sent)).await?.0);
+        let mut age = 0..0;
+        while age.end < history {
+            let left = history - age.end;
+            age = age.end..if left > YOUNGEST_TRANSFERS { history - left / 8 } else { history };
+            for table in [Table::Transfers, Table::Entries] {
+                let rows = (age.end - age.start) * table.rows_per_transfer() as u64;
+                let passes = rows.div_ceil(pass_rows * share.count as u64) as i64;
+                let is_divided = table == Table::Entries && passes * share.count > 1;
+                let sample = is_divided.then(|| Sample::of(self.workload, age.clone()));
+                for pass in share.divided(passes) {
+                    let wanted = table.items_of(pass, sample.as_ref());
+                    let sorting = self.sort(table, wanted, age.clone());
+                    sorted = Some(try_join(sorting, self.order(sorted, &orders, sent)).await?.0);
+                }
             }
         }
-        self.send(sorted, sent).await
+        self.order(sorted, &orders, sent).await
     }
 
     async fn sort(&self, table: Table, wanted: Range<Item>, age: Range<u64>) -> Result<Pass> {
@@ -330,60 +367,50 @@ impl Bench {
         share.min(hosts * CONNECTIONS_PER_HOST)
     }
 
-    async fn send(&self, pass: Option<Pass>, sent: &Arc<AtomicU64>) -> Result<()> {
-        let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
-        let openings = Arc::new(self.openings(&pass).await?);
-        let send_some = |instance, next: &Arc<AtomicUsize>, count: usize| {
-            let (pass, sent, openings, next) =
-                (pass.clone(), sent.clone(), openings.clone(), next.clone());
-            self.on_thread(move |bench| async move {
-                let take = move || Some(next.fetch_add(1, Relaxed)).filter(|&slice| slice < count);
-                let slices = std::iter::from_fn(take);
-                bench.send_slices(instance, &pass, slices, &openings, &sent).await
-            })
-        };
-        let (alone, count) = (usize::from(pass.is_first), openings.len());
-        send_some(0, &Arc::default(), alone).await?;
-        let (next, connections) = (Arc::new(alone.into()), self.loading_connections().min(count));
-        let first = self.options.share.number as usize * connections;
-        try_join_all((0..connections).map(|it| send_some(first + it, &next, count))).await.map(drop)
-    }
-
-    async fn send_slices(
+    async fn order(
         &self,
-        instance: usize,
-        pass: &Pass,
-        slices: impl Iterator<Item = usize>,
-        openings: &[Sum],
+        pass: Option<Pass>,
+        orders: &mpsc::Sender<Order>,
         sent: &AtomicU64,
     ) -> Result<()> {
-        let ((table, names, kinds), workload) = (pass.table.columns(), self.workload);
+        let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
+        for (slice, opening) in self.openings(&pass).await?.into_iter().enumerate() {
+            let order = (pass.clone(), slice, opening);
+            if pass.is_first && slice == 0 {
+                self.send(&mut Loader::new(self, 0, sent), order).await?;
+            } else {
+                orders.send(order).await.map_err(|_| anyhow!("no connection is left"))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&self, loader: &mut Loader<'_>, (pass, slice, opening): Order) -> Result<()> {
+        let (items, mut account) = (pass.slice(slice), (pass.cuts[slice].rank(), opening));
+        let (table, earlier, workload) = (pass.table, pass.earlier.clone(), self.workload);
+        // A slow connection would keep gigabytes of it.
+        drop(pass);
+        let (name, names, kinds) = table.columns();
         let time = if self.options.dated { ", booked_at" } else { "" };
         let columns = kinds.len() + usize::from(self.options.dated);
-        let mut loader = Loader::new(self, instance, sent);
-        for slice in slices {
-            let mut account = (pass.cuts[slice].rank(), openings[slice]);
-            let write = |item: Item, account: &mut (u64, Sum), data: &mut Vec<u8>| {
-                let row: &[i64] = match pass.table {
-                    Table::Transfers => &item.transfer(workload).columns(),
-                    Table::Entries => &pass.enter(item, workload, account),
-                };
-                kinds.iter().zip(row).for_each(|(&kind, &number)| put(data, kind, number));
-                if self.options.dated {
-                    put(data, Big, booked_at(item.sequence(), self.history));
-                }
+        let write = |item: Item, account: &mut (u64, Sum), data: &mut Vec<u8>| {
+            let row: &[i64] = match table {
+                Table::Transfers => &item.transfer(workload).columns(),
+                Table::Entries => &item.enter(workload, &earlier, account),
             };
-            let items = pass.slice(slice);
-            let mut rest = &items[..];
-            while let Some(&first) = rest.first() {
-                let ledger = pass.table.ledger_of(first, workload);
-                let count =
-                    rest.partition_point(|&it| pass.table.ledger_of(it, workload) == ledger);
-                let (target, rows) =
-                    (format!("{table}{ledger} ({names}{time})"), rest[..count].iter().copied());
-                loader.copy((&target, columns), rows, &mut account, write).await?;
-                rest = &rest[count..];
+            kinds.iter().zip(row).for_each(|(&kind, &number)| put(data, kind, number));
+            if self.options.dated {
+                put(data, Big, booked_at(item.sequence(), self.history));
             }
+        };
+        let mut rest = &items[..];
+        while let Some(&first) = rest.first() {
+            let ledger = table.ledger_of(first, workload);
+            let count = rest.partition_point(|&it| table.ledger_of(it, workload) == ledger);
+            let (target, rows) =
+                (format!("{name}{ledger} ({names}{time})"), rest[..count].iter().copied());
+            loader.copy((&target, columns), rows, &mut account, write).await?;
+            rest = &rest[count..];
         }
         Ok(())
     }
@@ -443,19 +470,6 @@ impl Pass {
             sum
         };
         self.cuts[..self.cuts.len() - 1].iter().map(opening).collect()
-    }
-
-    /// Makes an entry's row, given the account of the entry before it and the sum up to there.
-    fn enter(&self, item: Item, workload: Workload, (account, sum): &mut (u64, Sum)) -> [i64; 6] {
-        if item.rank() != *account {
-            (*account, *sum) = (item.rank(), Sum::default());
-        }
-        let transfer = item.transfer(workload);
-        let (Transfer { bank, reference, .. }, gain) = (transfer, item.gain(transfer));
-        *sum = Sum { gain: sum.gain + gain, count: sum.count + 1 };
-        let earlier = self.earlier.of(*account);
-        let balance = OPENING_BALANCE + earlier.gain + sum.gain;
-        [*account as i64, earlier.count + sum.count, bank, reference, gain, balance]
     }
 }
 

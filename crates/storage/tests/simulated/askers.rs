@@ -1,7 +1,7 @@
 //! Changes that take long: what waits for them, and what becomes of them when their askers die.
 
 use conclave_simulator::{DeviceSpeed, simulate};
-use conclave_storage::Options;
+use conclave_storage::{Options, RUN_FILE_PREFIX};
 use futures::future::join_all;
 
 use crate::reshape::CAPACITY;
