@@ -72,6 +72,8 @@ pub struct BulkTransaction {
     pub watches: Vec<Watch>,
     /// The tables to whose rows it refers without having noted which.
     pub unlocked_parents: BTreeSet<TreeId>,
+    /// It has met another's table lock before it had done anything.
+    has_only_waited: bool,
     pub has_ingested: bool,
     pub has_ingested_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,
@@ -382,8 +384,23 @@ impl Work {
         }
     }
 
+    /// For an attempt that is about to wait for another's table lock, and then to end.
+    pub(crate) fn note_wait_for_table_lock(&mut self) {
+        if !self.is_bulk_transaction() {
+            return;
+        }
+        let is_idle = !self.transaction.has_writes() && self.tables_only_read().is_empty();
+        let bulk_transaction = self.bulk_transaction();
+        bulk_transaction.has_only_waited = is_idle && bulk_transaction.targets.is_empty();
+    }
+
     /// Counts an attempt that is lost, and has the next hold its tables earlier if need be.
     pub(crate) fn lose_bulk_transaction(&mut self, engine: &Engine) -> Flow<()> {
+        // Among many loads one is always committing. If that made the next keep the others out, they would go one by one.
+        if std::mem::take(&mut self.bulk_transaction().has_only_waited) {
+            engine.runtime().probe("sql: a draft waited for a table before it had begun");
+            return Ok(());
+        }
         let (is_stale, reads_others) =
             (self.transaction.is_stale(), !self.tables_only_read().is_empty());
         engine.runtime().probe("sql: a draft was begun again");

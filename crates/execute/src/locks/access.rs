@@ -191,7 +191,10 @@ impl Executor<'_> {
             return Ok(());
         }
         match self.others_table_lock_on(table) {
-            Some(table_lock) => Box::pin(self.holding().wait_out(table_lock)).await,
+            Some(table_lock) => {
+                self.work.note_wait_for_table_lock();
+                Box::pin(self.holding().wait_out(table_lock)).await
+            }
             _ if self.work.is_bulk_transaction() => {
                 // A statement that changes rows has been admitted as a reader too.
                 self.note_use_in_bulk_transaction(table, false);
