@@ -80,20 +80,17 @@ fn a_large_growth_holds_up_no_other_file_and_shares_no_extent_with_one() {
 }
 
 #[test]
-fn a_run_that_is_being_zeroed_holds_up_no_other_file() {
+fn runs_that_are_made_together_take_turns_only_for_their_records() {
     simulate(0..4, |world| async move {
-        let shape = Shape { disk_capacity: LARGE, ..Shape::new(2, 4) };
-        let cluster = Cluster::start(&world, shape, testing::settings()).await;
-        let (life, other) = (cluster.next_life(1).await, cluster.group(2).await);
-        let (name, size) = (format!("{RUN_FILE_PREFIX}1"), 8 * other.extent_size());
-        (1..=4).for_each(|disk| cluster.drive(disk).set_zeroing_rate(size / 10));
-        let (group, run) = (life.layers.clone(), name.clone());
-        let create = async move { group.create(&run, size, Options::database()).await };
-        let creation = life.runtime.spawn_owned(create);
-        world.sleep(SECOND / 10).await;
-        world.within(SECOND, other.create("empty", 0, Options::database())).await.unwrap();
-        assert!(map_of(&other, &name).await.is_none());
-        creation.await.unwrap().unwrap();
+        let cluster = Cluster::start(&world, Shape::new(2, 4), testing::settings()).await;
+        let (group, runs, latency) = (cluster.group(2).await, 16, SECOND / 10);
+        slow_down(&cluster, latency);
+        let create = async |number| {
+            let name = format!("{RUN_FILE_PREFIX}{number}");
+            group.create(&name, group.extent_size(), Options::database()).await.unwrap();
+        };
+        // In turn, each would wait for its zeros, a stamp and its record.
+        world.within(latency * runs * 2, join_all((0..runs).map(create))).await;
         assert_sound(&cluster).await;
     });
 }
