@@ -302,6 +302,7 @@ Entries stay as they were written, and many use words that the code has since gi
 
 - [What the whole suite found after the first work on speed](checks/what-the-whole-suite-found-0.6.0.md)
 - [Where the time goes](checks/where-the-time-goes.md)
+- [A terabyte](checks/a-terabyte.md)
 - [Ten ledgers beside 0.5.0 and PostgreSQL](checks/ledgers-beside-0.5.0.md)
 - [An independent review of crowds, and of masters that move](checks/review-of-crowds-and-moving-masters.md)
 - [Exceptions in the documents that contradict the customer](checks/exceptions-to-the-promises.md)
@@ -1056,6 +1057,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Twelve planes, where memory is spare](decisions/980-twelve-planes.md)
 - [1020. Packing the rows of a log by column](decisions/1020-packing-rows-by-column.md)
 - [1021. Thrifty merges](decisions/1021-thrifty-merges.md)
+- [What loads between machines waited for](decisions/1160-loads-between-machines.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
 - [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
