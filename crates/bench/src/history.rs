@@ -4,7 +4,8 @@
 //! order, and may be far larger than memory. So each row is stood for by eight bytes, and a table is
 //! sorted a range of keys at a time, and cut into slices. Each connection takes a whole slice, and
 //! sends it as one `COPY`, which is large enough to be written straight into runs. Whichever connection is free takes the next
-//! slice, also of the next pass, so a slow instance holds up no other.
+//! slice, also of the next pass, so a slow instance holds up no other. An age waits for the end of the one before, since a
+//! `COPY` runs again if another with keys among its own commits first.
 //!
 //! Shares and passes have equally many rows, so they may begin and end within an account. Each works out by itself
 //! what its accounts had before, and keeps nothing of any other.
@@ -176,7 +177,9 @@ struct Pass {
 }
 
 /// What one connection is to send: a pass, the number of a slice, and what its first account has in the slices before.
-type Order = (Arc<Pass>, usize, Sum);
+type Order = (Arc<Pass>, usize, Sum, Pending);
+/// An age has landed when the last clone is dropped.
+type Pending = mpsc::Sender<()>;
 
 impl Table {
     /// The `sample` is needed unless the share is all.
@@ -296,13 +299,14 @@ impl Bench {
 
     /// One pass is sorted while the one before is handed out.
     async fn order_all(&self, orders: mpsc::Sender<Order>, sent: &AtomicU64) -> Result<()> {
-        let (history, share, mut sorted) = (self.history, self.options.share, None);
+        let (history, share) = (self.history, self.options.share);
         let pass_rows = self.loading_connections() * SLICE_ROWS.end;
         let pass_rows = pass_rows.clamp(PASS_ROWS.start, PASS_ROWS.end) as u64;
         let mut age = 0..0;
         while age.end < history {
             let left = history - age.end;
             age = age.end..if left > YOUNGEST_TRANSFERS { history - left / 8 } else { history };
+            let (mut sorted, (pending, mut landed)) = (None, mpsc::channel(1));
             for table in [Table::Transfers, Table::Entries] {
                 let rows = (age.end - age.start) * table.rows_per_transfer() as u64;
                 let passes = rows.div_ceil(pass_rows * share.count as u64) as i64;
@@ -311,11 +315,16 @@ impl Bench {
                 for pass in share.divided(passes) {
                     let wanted = table.items_of(pass, sample.as_ref());
                     let sorting = self.sort(table, wanted, age.clone());
-                    sorted = Some(try_join(sorting, self.order(sorted, &orders, sent)).await?.0);
+                    sorted = Some(
+                        try_join(sorting, self.order(sorted, (&orders, &pending), sent)).await?.0,
+                    );
                 }
             }
+            self.order(sorted, (&orders, &pending), sent).await?;
+            drop(pending);
+            landed.recv().await;
         }
-        self.order(sorted, &orders, sent).await
+        Ok(())
     }
 
     async fn sort(&self, table: Table, wanted: Range<Item>, age: Range<u64>) -> Result<Pass> {
@@ -370,12 +379,12 @@ impl Bench {
     async fn order(
         &self,
         pass: Option<Pass>,
-        orders: &mpsc::Sender<Order>,
+        (orders, pending): (&mpsc::Sender<Order>, &Pending),
         sent: &AtomicU64,
     ) -> Result<()> {
         let Some(pass) = pass.map(Arc::new) else { return Ok(()) };
         for (slice, opening) in self.openings(&pass).await?.into_iter().enumerate() {
-            let order = (pass.clone(), slice, opening);
+            let order = (pass.clone(), slice, opening, pending.clone());
             if pass.is_first && slice == 0 {
                 self.send(&mut Loader::new(self, 0, sent), order).await?;
             } else {
@@ -385,7 +394,11 @@ impl Bench {
         Ok(())
     }
 
-    async fn send(&self, loader: &mut Loader<'_>, (pass, slice, opening): Order) -> Result<()> {
+    async fn send(
+        &self,
+        loader: &mut Loader<'_>,
+        (pass, slice, opening, _pending): Order,
+    ) -> Result<()> {
         let (items, mut account) = (pass.slice(slice), (pass.cuts[slice].rank(), opening));
         let (table, earlier, workload) = (pass.table, pass.earlier.clone(), self.workload);
         // A slow connection would keep gigabytes of it.

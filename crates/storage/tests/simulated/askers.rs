@@ -89,8 +89,8 @@ fn runs_that_are_made_together_take_turns_only_for_their_records() {
             let name = format!("{RUN_FILE_PREFIX}{number}");
             group.create(&name, group.extent_size(), Options::database()).await.unwrap();
         };
-        // In turn, each would wait for its zeros, a stamp and its record.
-        world.within(latency * runs * 2, join_all((0..runs).map(create))).await;
+        // A round takes nearly twice `latency`. In turn, each would wait for three: its zeros, a stamp and its record.
+        world.within(latency * runs * 3, join_all((0..runs).map(create))).await;
         assert_sound(&cluster).await;
     });
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_runtime::Bug;
 use conclave_session::Settings;
 use conclave_simulator::{NetworkPath, World, catch_bug, simulate};
-use futures::future::{join_all, select};
+use futures::future::{join_all, select, select_all};
 
 use super::{fill, start, start_with};
 use crate::connection::Connection;
@@ -377,26 +377,29 @@ async fn slow_loads_begin_among_quick_ones(world: World) {
     let mut first = connect(&cluster, 1).await;
     first.run("CREATE TABLE t (id int PRIMARY KEY, s text)").await;
     copy(&mut first, "t", -1000..0).await;
-    let quick = (0..3).map(async |number: i32| {
+    let delay = Duration::from_millis(5)..Duration::from_millis(6);
+    world.delay_path(&cluster.node(1), &cluster.node(2), NetworkPath::Mesh, delay);
+    let quick = (0..18).map(async |number: i32| {
         let mut connection = connect(&cluster, 1 + number as u16 % 2).await;
-        for start in (0..12).map(|round| (number * 12 + round) * 1000) {
+        for start in (0..2).map(|round| (number * 2 + round) * 1000) {
             let load = copy(&mut connection, "t", start..start + 1000);
-            world.within(Duration::from_secs(5), load).await;
+            world.within(Duration::from_secs(30), load).await;
         }
     });
     let slow = (1..=24).map(async |number: i32| {
-        world.sleep(Duration::from_millis(13) * number as u32).await;
+        world.sleep(Duration::from_millis(41) * number as u32).await;
         let mut connection = connect(&cluster, 1 + number as u16 % 2).await;
         connection.supply((0..1000).map(|id| format!("{}\tslow", number * 1_000_000 + id)), false);
         connection.refusal("COPY t FROM STDIN").await
     });
-    select(pin!(join_all(quick)), pin!(join_all(slow))).await;
+    // One that kept the others out would be cancelled for its silence before they end.
+    select(pin!(join_all(quick)), select_all(slow.map(Box::pin))).await;
     assert_eq!(first.run("SELECT count(*) FROM t").await, "37000");
 }
 
 #[test]
 fn a_load_that_has_waited_for_the_commit_of_another_keeps_no_load_out() {
-    simulate(0..4, slow_loads_begin_among_quick_ones)
+    simulate(0..8, slow_loads_begin_among_quick_ones)
         .assert_reached(&["sql: a draft waited for a table before it had begun"]);
-    catch_bug(Bug("WaitingLoadsKeepOthersOut"), 0..4, slow_loads_begin_among_quick_ones);
+    catch_bug(Bug("WaitingLoadsKeepOthersOut"), 0..8, slow_loads_begin_among_quick_ones);
 }
