@@ -2,7 +2,7 @@
 
 use conclave_simulator::{DeviceSpeed, simulate};
 use conclave_storage::{Options, RUN_FILE_PREFIX};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::reshape::CAPACITY;
 use crate::rot::while_away;
@@ -80,7 +80,7 @@ fn a_large_growth_holds_up_no_other_file_and_shares_no_extent_with_one() {
 }
 
 #[test]
-fn runs_that_are_made_together_take_turns_only_for_their_records() {
+fn runs_that_are_made_together_are_zeroed_together() {
     simulate(0..4, |world| async move {
         let cluster = Cluster::start(&world, Shape::new(2, 4), testing::settings()).await;
         let (group, runs, latency) = (cluster.group(2).await, 16, SECOND / 10);
@@ -89,8 +89,16 @@ fn runs_that_are_made_together_take_turns_only_for_their_records() {
             let name = format!("{RUN_FILE_PREFIX}{number}");
             group.create(&name, group.extent_size(), Options::database()).await.unwrap();
         };
-        // A round takes nearly twice `latency`. In turn, each would wait for three: its zeros, a stamp and its record.
-        world.within(latency * runs * 3, join_all((0..runs).map(create))).await;
+        let used = async || -> u64 {
+            group.status().await.unwrap().disks.iter().map(|disk| disk.used_bytes).sum()
+        };
+        let before = used().await;
+        let look = async {
+            // No zeros can be durable yet.
+            world.sleep(latency / 2).await;
+            assert!(used().await - before >= 2 * runs * group.extent_size());
+        };
+        join(join_all((0..runs).map(create)), look).await;
         assert_sound(&cluster).await;
     });
 }
