@@ -63,6 +63,8 @@ With seven workers, `journal` gave 41 and `tariffs` 132, but `outbox` 87.
 | our own | 131 (22); 188 (22); 201 (20) | 150 (25); 178 (25); 171 (25) |
 
 Our own ledger lost only 10 runs in 100 there, and waiting cost it more than those. **So the queues are now used only while a fifth of the commits or more meet another call.** Both tables are from before that rule.
+With it, on the same 8 cores, our own ledger gave 158 (21), 167 (24) and 187 (21), against 176 (21), 153 (25) and 185 (19) before; the first had a stall of 155 ms, which was not traced.
+`statement` gave 79, 90 and 88, against 71, 67 and 73. It has not run on 32 cores.
 
 ## What failed
 
@@ -78,4 +80,5 @@ Our own ledger lost only 10 runs in 100 there, and waiting cost it more than tho
   and a quarter of the hub's time in `audited` is that wait. Waiting only for their last draws is not enough: one of them may yet follow a third commit, whose draw was later.
 - **The last leaf of a serial key** is latched for the whole of each commit. Waits for latches are 8 to 12% of the hub's time.
 - Ranges are not read speculatively, so `append-only` gains nothing. Nor do batches of ten statements or more, which would all wait for each other.
+- `cards`, `limits`, `statement` and `tariffs` had been [slower in pipelines than in 0.5.0](../checks/ledgers-beside-0.5.0.md). The first table has them above that release's best rounds, but not in turn with it, and the cause was not found.
 - Single calls of *customers* wait 7 to 8 ms of their 14 for the log, and hardly conflict.
