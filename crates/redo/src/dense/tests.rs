@@ -148,6 +148,32 @@ fn a_stretch_with_any_byte_changed_or_cut_anywhere_comes_back() {
 }
 
 #[test]
+fn the_longest_stretches_of_the_least_and_the_largest_entries_come_back() {
+    use crate::frame::{FRAME_BLOCKS_MAX, PAYLOAD_BYTES};
+    let of_rows =
+        |parts: [&[u8]; 3], count| entry(&[2, 0], &row((0x50, 0, 0), &parts).repeat(count));
+    let extremes = [i64::MIN, i64::MAX, -1, 0, 127, 128, -128, -129].map(|it| it as u64);
+    let [key, value] =
+        [put_key_integer, put_value_integer].map(|put| integers(put, &extremes[..4]));
+    let longest = [0x05, 0x80, 0xC8, 0xCC].map(|byte| vec![byte; 0x7FFF]);
+    let mut records = vec![
+        record(&[]),
+        record(&[vec![0x80]]),
+        record(&vec![entry(&[0], b""); 1000]),
+        record(&[of_rows([b"", b"", b""], 1)]),
+        record(&[of_rows([b"\0", b"\xcc", b"\xcc"], 100_000)]),
+        record(&[of_rows([&key, &value, &integers(put_value_integer, &extremes)], 9)]),
+        record(&[entry(&[1, 2, 3], &vec![0; 900_000])]),
+    ];
+    records.extend(longest.iter().map(|it| record(&[of_rows([it, it, it], 2)])));
+    for (case, record) in records.iter().enumerate() {
+        let bytes = record.iter().copied().cycle().take(FRAME_BLOCKS_MAX * PAYLOAD_BYTES);
+        let stretch = Vec::from_iter(bytes);
+        assert!(unpacked(&packed(&stretch, 0), stretch.len()) == Some(stretch), "case {case}");
+    }
+}
+
+#[test]
 fn a_payload_with_any_bit_changed_gives_no_other_stretch() {
     let (stretch, sound) = (medley(), packed(&medley(), 3));
     for bit in 0..8 * sound.len() {
