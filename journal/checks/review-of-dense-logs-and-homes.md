@@ -1,7 +1,7 @@
 # An independent review of dense logs, homes and moving locks
 
 It covers the packing of logs by column, the pace of checkpoints, thrifty merges, homes that read their own runs, freed pages that stay at their home,
-the new rule on fights, and locks and sequences that follow their user. **No loss, wrong answer, leak or hang was found.**
+the new rule on fights, and locks and sequences that follow their user. **No loss, wrong answer, leak or hang was found.** But two of these changes' own tests [fail](#two-tests-that-fail).
 
 Each row below is one run of real processes, on a busy machine, with an optimised build that checks no frame. A *blackout* is `kill -9` of every instance and disk server.
 The codecs of frames were counted on a vote disk. A wrong row and a missing one were planted in the clients' records, and both were found.
@@ -31,6 +31,15 @@ The codecs of frames were counted on a vote disk. A wrong row and a missing one 
 | Draws under row and advisory locks through one instance after another, with deaths and a pause of that instance | 34,994 draws are distinct, and in the order of their locks. No writer got 40P01. |
 | Twenty deadlocks meanwhile | Of two open transactions one gets 40P01 within 1.6 s. Where one is whole, neither fails. |
 | The tests of the crates `locks` and `sequences` | They pass. |
+
+## Two tests that fail
+
+A run of the whole simulated suite showed these as the review ended. Neither was replayed or mended here.
+
+| test | failure |
+|---|---|
+| `neither_writers_nor_other_migrations_starve_a_migration_or_fail_it` | In seed 218, without the planted bug, a writer's `INSERT` gets 40P01. For that symptom the early moves of locks had been taken back once. The cause is not known. |
+| `busy_instances_reuse_what_they_free_without_the_space_page_and_leak_nothing_when_they_die` | In seed 1, 2,703 freed pages take 55 visits of the space page, where 42 are allowed. That seed does not come to its check for leaks, and the planted bugs are not tried. |
 
 ## Leads, and what was not tried
 
