@@ -663,6 +663,32 @@ fn audit_lines_name_the_command_and_its_objects_but_no_value() {
             "BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DROP INDEX i; COMMIT",
             "changed table t by DROP INDEX i",
         ),
+        (
+            "CREATE ROLE staff NOINHERIT PASSWORD 'hunter2' VALID UNTIL '2099-01-01' ADMIN bank",
+            "role bank by CREATE ROLE NOLOGIN NOINHERIT PASSWORD VALID UNTIL GRANT staff TO bank WITH ADMIN OPTION",
+        ),
+        (
+            "REVOKE ADMIN OPTION FOR staff FROM bank",
+            "role bank by REVOKE ROLE ADMIN OPTION FOR staff FROM bank",
+        ),
+        ("REVOKE staff FROM bank", "role bank by REVOKE ROLE staff FROM bank"),
+        ("GRANT staff TO bank", "role bank by GRANT ROLE staff TO bank"),
+        (
+            "GRANT DELETE, SELECT (n, note) ON t TO staff",
+            "table t by GRANT DELETE, SELECT (n, note) TO staff",
+        ),
+        (
+            "REVOKE TEMP ON DATABASE conclave FROM PUBLIC",
+            "the database by REVOKE TEMPORARY FROM public",
+        ),
+        ("CREATE SCHEMA s AUTHORIZATION staff", "schema s by CREATE SCHEMA AUTHORIZATION staff"),
+        (
+            "ALTER DEFAULT PRIVILEGES FOR ROLE staff IN SCHEMA s GRANT SELECT ON TABLES TO bank",
+            "by ALTER DEFAULT PRIVILEGES FOR ROLE staff IN SCHEMA s GRANT SELECT ON TABLES TO bank",
+        ),
+        ("ALTER DATABASE conclave OWNER TO staff", "the database by ALTER DATABASE OWNER TO staff"),
+        ("REASSIGN OWNED BY staff TO bank", "schema s by REASSIGN OWNED BY staff TO bank"),
+        ("DROP OWNED BY bank CASCADE", "dropped schema s by DROP OWNED BY bank CASCADE"),
     ];
     for (sql, _) in told {
         let answer = administrator.query(sql);

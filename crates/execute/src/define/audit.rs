@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use conclave_syntax::ast::{AlterAction, Grant, RoleOptions, Statement};
+use conclave_syntax::ast::{
+    AccessStatement, AlterAction, Grant, Membership, Privilege, RoleOptions, Statement,
+};
 
 use super::Definer;
 
@@ -19,17 +21,63 @@ fn of_role(options: &RoleOptions) -> String {
         flag("LOGIN", options.login),
         flag("SUPERUSER", options.superuser),
         flag("REPLICATION", options.replication),
+        flag("INHERIT", options.inherit),
         options.password.as_ref().map(password),
+        options.valid_until.as_ref().map(|_| "VALID UNTIL".to_owned()),
         options.connection_limit.map(limit),
     ];
-    Vec::from_iter(words.into_iter().flatten()).join(" ")
+    let grants = options.memberships.iter().map(|it| format!("GRANT {}", of_membership(it, true)));
+    Vec::from_iter(words.into_iter().flatten().chain(grants)).join(" ")
 }
 
-fn of_grant(grant: &Grant, preposition: &str) -> String {
-    let privileges = grant.privileges.as_ref().map_or("ALL".to_owned(), |all| {
-        Vec::from_iter(all.iter().map(|it| format!("{it:?}").to_uppercase())).join(", ")
-    });
-    format!("{privileges} {preposition} {}", grant.roles.join(", "))
+fn of_membership(membership: &Membership, is_granted: bool) -> String {
+    let (groups, members) = (membership.groups.join(", "), membership.members.join(", "));
+    match (is_granted, membership.is_admin_option) {
+        (true, false) => format!("{groups} TO {members}"),
+        (true, true) => format!("{groups} TO {members} WITH ADMIN OPTION"),
+        (false, false) => format!("{groups} FROM {members}"),
+        (false, true) => format!("ADMIN OPTION FOR {groups} FROM {members}"),
+    }
+}
+
+/// `target` goes before the roles.
+fn of_grant(grant: &Grant, target: &str, is_granted: bool) -> String {
+    let name = |it: &Privilege| format!("{it:?}").to_uppercase();
+    let mut privileges = match &grant.privileges {
+        Some(listed) => Vec::from_iter(listed.iter().map(name)),
+        None => vec!["ALL".to_owned()],
+    };
+    privileges
+        .extend(grant.on_columns.iter().map(|it| format!("{} ({})", name(&it.0), it.1.join(", "))));
+    let preposition = if is_granted { "TO" } else { "FROM" };
+    format!("{}{target} {preposition} {}", privileges.join(", "), grant.roles.join(", "))
+}
+
+fn of_access(statement: &AccessStatement) -> String {
+    use AccessStatement::*;
+    match statement {
+        Membership { membership, is_granted } => of_membership(membership, *is_granted),
+        OnDatabases { grant, is_granted, .. } => of_grant(grant, "", *is_granted),
+        Defaults { owners, schemas, grant, is_granted } => {
+            let list = |words, names: &[String]| match names {
+                [] => String::new(),
+                _ => format!("{words} {} ", names.join(", ")),
+            };
+            let target = format!(" ON {:?}S", grant.kind).to_uppercase();
+            format!(
+                "{}{}{} {}",
+                list("FOR ROLE", owners),
+                list("IN SCHEMA", schemas),
+                if *is_granted { "GRANT" } else { "REVOKE" },
+                of_grant(grant, &target, *is_granted)
+            )
+        }
+        SetDatabaseOwner { owner, .. } => format!("OWNER TO {owner}"),
+        ReassignOwned { roles, to } => format!("BY {} TO {to}", roles.join(", ")),
+        DropOwned { roles, cascade } => {
+            format!("BY {}{}", roles.join(", "), if *cascade { " CASCADE" } else { "" })
+        }
+    }
 }
 
 fn of_action(action: &AlterAction) -> String {
@@ -84,8 +132,10 @@ fn details_of(statement: &Statement) -> String {
         Statement::CreateRole { options, .. } | Statement::AlterRole { options, .. } => {
             of_role(options)
         }
-        Statement::Grant(grant) => of_grant(grant, "TO"),
-        Statement::Revoke(grant) => of_grant(grant, "FROM"),
+        Statement::Grant(grant) => of_grant(grant, "", true),
+        Statement::Revoke(grant) => of_grant(grant, "", false),
+        Statement::Access(statement) => of_access(statement),
+        Statement::CreateSchema { owner: Some(owner), .. } => format!("AUTHORIZATION {owner}"),
         Statement::AlterTable(alter) => {
             Vec::from_iter(alter.actions.iter().map(of_action)).join(", ")
         }
