@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{
-    Basis, Catalog, Need, Object, Part, Rights, Routine, RoutineId, is_temporary,
+    Basis, Catalog, NEW_OID, Need, Object, Part, Rights, Routine, RoutineId, is_temporary,
     permission_denied, read_version, schema_name,
 };
 use conclave_plan::plan::Uses;
@@ -56,13 +56,21 @@ impl Executor<'_> {
         Ok(self.rights().require_existence(self.work.attempt.configuration.role.as_ref())?)
     }
 
-    /// A hub cannot tell. But it takes no work from an origin that has missed a change of a role, and that sends none that fails this.
+    /// A hub knows the user only by name, which is enough: it takes no work from an origin that has missed a change of a role.
+    /// It must look the user up all the same, or a transaction that is open there would outlive that change.
     #[inline]
     fn require_membership_in(&self, catalog: &Catalog) -> Flow<()> {
-        let login = self.origin.as_ref().and_then(|it| {
-            it.identity.startup.role.as_ref()?.oid.filter(|_| !it.identity.user.is_administrator)
-        });
-        if catalog.has_lapsed(login, self.work.attempt.configuration.role.as_ref()) {
+        let configuration = &self.work.attempt.configuration;
+        let Some(current) = &configuration.role else { return Ok(()) };
+        let login = match &self.origin {
+            Some(origin) if origin.identity.user.is_administrator => None,
+            Some(origin) => origin.identity.startup.role.as_ref().and_then(|it| it.oid),
+            None => (configuration.lender().map(|it| &it.facts.user))
+                .filter(|user| !user.is_administrator && user.name != current.name)
+                .filter(|_| !self.engine.runtime().planted(Bug("HubsIgnoreMemberships")))
+                .map(|user| catalog.role(&user.name).map_or(NEW_OID, |it| it.oid)),
+        };
+        if catalog.has_lapsed(login, Some(current)) {
             fail!(
                 INSUFFICIENT_PRIVILEGE,
                 "the session's user is no longer a member of its current role"

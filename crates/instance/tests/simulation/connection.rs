@@ -88,6 +88,17 @@ impl Connection {
         address: &str,
         statement_timeout_millis: u32,
     ) -> io::Result<Self> {
+        let user = &deployment.config.user;
+        Self::open_as(runtime, deployment, (user, address), statement_timeout_millis).await
+    }
+
+    /// The user must have the administrator's password.
+    pub async fn open_as(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        (user, address): (&str, &str),
+        statement_timeout_millis: u32,
+    ) -> io::Result<Self> {
         const VERSION_3_0: u32 = 3 << 16;
         let mut connection = Self {
             stream: runtime.connect(address).await?,
@@ -100,8 +111,8 @@ impl Connection {
             cancel_key: Vec::new(),
         };
         let options = format!(
-            "user\0{}\0database\0{}\0statement_timeout\0{statement_timeout_millis}\0\0",
-            deployment.config.user, deployment.config.database
+            "user\0{user}\0database\0{}\0statement_timeout\0{statement_timeout_millis}\0\0",
+            deployment.config.database
         );
         connection.output.put_u32(8 + options.len() as u32);
         connection.output.put_u32(VERSION_3_0);

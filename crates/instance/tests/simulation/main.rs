@@ -61,6 +61,7 @@ mod renamed_labels;
 mod repairs;
 mod reports;
 mod retention;
+mod revocations;
 mod rivals;
 mod routines;
 mod run;

@@ -137,13 +137,15 @@ impl Script {
         {
             return false;
         }
+        // A hub must be told whose membership an open transaction rests on.
+        let role = work.attempt.configuration.role.as_ref();
+        let acts_as_group =
+            engine.role().is_some_and(|login| role.is_some_and(|it| it.oid != Some(login)));
         let (mut is_forwardable, mut only_reads, mut scans) = (
             work.history.is_replayable
                 && !work.wants_snapshot()
-                && !work
-                    .attempt
-                    .catalog
-                    .has_lapsed(engine.role(), work.attempt.configuration.role.as_ref())
+                && !work.attempt.catalog.has_lapsed(engine.role(), role)
+                && (!acts_as_group || work.can_lend_session())
                 && work.attempt.configuration.can_be_borrowed(|| work.can_lend_session()),
             true,
             false,

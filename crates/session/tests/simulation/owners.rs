@@ -291,6 +291,13 @@ fn an_upgrade_gives_no_role_a_right() {
         ] {
             assert_eq!(administrator.refusal(text).await, "55000", "{text}");
         }
+        for text in [
+            "GRANT CREATE ON SCHEMA public TO app",
+            "GRANT USAGE, CREATE ON SCHEMA s TO PUBLIC",
+            "GRANT REFERENCES, TRIGGER ON ALL TABLES IN SCHEMA public TO app",
+        ] {
+            assert_eq!(administrator.refusal(text).await, "0A000", "{text}");
+        }
         let mut app = log_in(&cluster, 2, "app").await;
         let grants = [
             ("GRANT CREATE ON SCHEMA s TO app", "CREATE TABLE s.t ()"),
