@@ -13,7 +13,7 @@ Nobody can serve that leaf meanwhile, since the silent one may have committed an
 The change travels as a batch does, with its reads as assumptions, so its outcome is found in a dead hub's log. Three things were new.
 
 - **Scans are assumptions too.** The hub scans each range again, and compares. Otherwise a new constraint, or a temporary table that is filled by a query, would have stayed at its origin.
-- **A commit can come late.** A new tree is kept until the hub has answered or is evicted. A table lock in doubt is shut out by raising the version, or its release might find nothing and the lock then stay for good.
+- **A commit can come late.** A new tree is kept until the hub has answered or is evicted, or the schema version has changed. A table lock in doubt is shut out by raising the version, or its release might find nothing and the lock then stay for good.
 - **A loser stays at home.** Claims and priorities work only where the commit is, so a change that has lost often is committed by its origin.
 
 It takes more steps, which made a `TRUNCATE` on saturated machines overdue. So a change stays at its origin if the roll call takes over 0.25 s.

@@ -25,6 +25,8 @@ const PROPOSAL_BYTES_MAX: usize = 16 << 20;
 pub struct Proposed {
     pub owner: Member,
     bytes: Vec<u8>,
+    /// That of the schema version, if it changes the catalog.
+    version_key: Option<&'static [u8]>,
 }
 
 /// The locks that a proposal's origin has only noted, and whose they are.
@@ -98,6 +100,7 @@ impl Router {
         &self,
         transaction: &mut Transaction,
         locks: impl FnOnce(&Transaction) -> ProposedLocks,
+        version_key: &'static [u8],
     ) -> Result<Option<Proposed>> {
         let is_portable = transaction.is_portable_root_change()
             && !self.database().runtime().planted(Bug("OriginKeepsCatalog"));
@@ -108,7 +111,8 @@ impl Router {
             return Ok(None);
         }
         self.database().runtime().probe("routing: a change of the catalog was left to the hub");
-        self.proposal_for(hub, transaction, locks, true).await
+        let proposed = self.proposal_for(hub, transaction, locks, true).await?;
+        Ok(proposed.map(|it| Proposed { version_key: Some(version_key), ..it }))
     }
 
     async fn proposal_for(
@@ -120,7 +124,11 @@ impl Router {
     ) -> Result<Option<Proposed>> {
         let mut bytes = codec::encode(&locks(transaction));
         transaction.export(commits, &mut bytes).await?;
-        Ok((bytes.len() <= PROPOSAL_BYTES_MAX).then_some(Proposed { owner, bytes }))
+        Ok((bytes.len() <= PROPOSAL_BYTES_MAX).then_some(Proposed {
+            owner,
+            bytes,
+            version_key: None,
+        }))
     }
 
     /// Sends a proposal. It fails as [`Self::forward`] does, or as its commit did.
@@ -131,10 +139,12 @@ impl Router {
     ) -> Result<Verdict> {
         // It waits in a queue of its own there.
         let kind = (Kind::Proposal, Terms::default());
-        let trees = transaction.keep_trees_for(proposed.owner);
+        let trees = proposed.version_key.map(|key| transaction.keep_trees_for(proposed.owner, key));
         let reply = self.send(transaction, proposed.owner, kind, &proposed.bytes).await;
         let verdict = reply.and_then(|it| codec::decode(&it).unwrap_or(Err(Error::Unknown)));
-        if verdict != Err(Error::Unknown) {
+        if let Some(trees) = trees
+            && verdict != Err(Error::Unknown)
+        {
             trees.settle();
         }
         let verdict = verdict?;

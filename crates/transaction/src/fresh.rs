@@ -57,42 +57,47 @@ impl Drop for Handle {
     }
 }
 
-/// The handles of trees that another member has been asked to attach. Unless it has answered, they are kept until its eviction.
+/// The handles of trees that another member has been asked to attach. Unless it has answered, they are kept until it no longer can.
 #[must_use]
 pub struct TreesInDoubt {
     database: Database,
-    committer: Member,
-    trees: Vec<FreshTree>,
+    doubt: Option<Doubt>,
+}
+
+/// A commit that may still come, until its `committer` is evicted or the root tree's `version` has changed.
+pub(crate) struct Doubt {
+    pub committer: Member,
+    /// The key and value of a row that the commit has read, and that never has the same value again.
+    pub version: (&'static [u8], Option<Vec<u8>>),
+    pub trees: Vec<FreshTree>,
 }
 
 impl TreesInDoubt {
-    pub(crate) fn new(database: &Database, committer: Member, trees: Vec<FreshTree>) -> Self {
-        Self { database: database.clone(), committer, trees }
+    pub(crate) fn new(database: &Database, doubt: Doubt) -> Self {
+        Self { database: database.clone(), doubt: Some(doubt).filter(|it| !it.trees.is_empty()) }
     }
 
     /// It has committed, or never will.
     pub fn settle(mut self) {
-        self.trees.clear();
+        self.doubt = None;
     }
 }
 
 impl Drop for TreesInDoubt {
     fn drop(&mut self) {
         let shared = &self.database.0;
-        if !self.trees.is_empty() && !shared.runtime.planted(Bug("TreesInDoubtAreReclaimed")) {
+        if let Some(doubt) = self.doubt.take()
+            && !shared.runtime.planted(Bug("TreesInDoubtAreReclaimed"))
+        {
             shared.runtime.probe("transaction: trees were left in doubt");
-            shared
-                .fresh
-                .in_doubt
-                .lock()
-                .extend(self.trees.drain(..).map(|it| (self.committer, it)));
+            shared.fresh.in_doubt.lock().push(doubt);
         }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct FreshTrees {
-    in_doubt: Mutex<Vec<(Member, FreshTree)>>,
+    in_doubt: Mutex<Vec<Doubt>>,
     handles: Mutex<HashMap<TreeId, Weak<Handle>>>,
     /// Held shared from making a tree until its handle is listed.
     making: RwLock<()>,
@@ -204,10 +209,32 @@ impl Database {
         Ok(())
     }
 
+    /// Lets go of the trees of commits that have been made by now, or never will be.
+    async fn end_doubts(&self) -> Result<()> {
+        let in_doubt = &self.0.fresh.in_doubt;
+        in_doubt.lock().retain(|it| !self.has_evicted(it.committer));
+        // Only versions that were read before the one below can be told to be older than that.
+        let mut versions = Vec::from_iter(in_doubt.lock().iter().map(|it| it.version.clone()));
+        versions.dedup();
+        for version in versions {
+            let mut transaction = self.begin();
+            let has_changed = transaction.get(TreeId::ROOT, version.0, Intent::Read).await?
+                != version.1.as_deref();
+            match transaction.confirm().await {
+                Ok(()) if has_changed && !self.0.runtime.planted(Bug("TreesStayInDoubt")) => {
+                    in_doubt.lock().retain(|it| it.version != version);
+                }
+                Ok(()) | Err(Error::Conflict) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// The trees that are this instance's to reclaim, if no row keeps them.
     async fn trees_beyond_attaching(&self) -> Result<Vec<TreeId>> {
         let shared = &self.0;
-        shared.fresh.in_doubt.lock().retain(|&(committer, _)| !self.has_evicted(committer));
+        self.end_doubts().await?;
         let mut listed = shared.forest.trees().await?;
         // In a copy, the primary decides what becomes of its trees.
         let has_say = self.is_primary() || shared.runtime.planted(Bug("StandbyReclaimsTrees"));

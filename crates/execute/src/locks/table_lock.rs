@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use conclave_plan::catalog::{
     Catalog, Edit, Exclusion, Holder, Object, Oid, SchemaVersion, Table, TableLock,
-    TableLockTarget, write_change,
+    TableLockTarget, VERSION_KEY, write_change,
 };
 use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 use conclave_profile::Wait;
@@ -205,7 +205,7 @@ async fn commit_at_hub(
     version: SchemaVersion,
 ) -> Result<(), Error> {
     let (router, no_locks) = (engine.router(), |_: &Transaction| ProposedLocks::default());
-    if let Some(proposed) = router.proposal_of_catalog(transaction, no_locks).await? {
+    if let Some(proposed) = router.proposal_of_catalog(transaction, no_locks, VERSION_KEY).await? {
         let mut doubt = scopeguard::guard(true, |is_in_doubt| {
             if is_in_doubt && !engine.runtime().planted(Bug("LateTableLockStays")) {
                 engine.catalogs().expect_late_change(version);

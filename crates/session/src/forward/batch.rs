@@ -6,6 +6,7 @@ use std::pin::pin;
 use conclave_execute::locks::held::TransactionLocks;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity};
+use conclave_plan::catalog::VERSION_KEY;
 use conclave_plan::stop::Flow;
 use conclave_routing::{ProposedLocks, Verdict};
 use conclave_transaction::{Error, Transaction};
@@ -77,7 +78,7 @@ async fn ask_for_verdict(
     };
     let proposed = match purpose {
         Purpose::Batch { commits } => router.proposal_of(transaction, locks, commits).await?,
-        Purpose::Catalog => router.proposal_of_catalog(transaction, locks).await?,
+        Purpose::Catalog => router.proposal_of_catalog(transaction, locks, VERSION_KEY).await?,
     };
     let Some(proposed) = proposed else { return Ok(None) };
     loop {

@@ -80,6 +80,22 @@ fn a_table_that_the_hub_creates_late_has_its_tree() {
     catch_bug(Bug("TreesInDoubtAreReclaimed"), 0..2, a_new_table_is_left_in_doubt);
 }
 
+async fn a_table_that_was_in_doubt_is_dropped(world: World) {
+    let (mut rig, changer) = Rig::start(&world).await;
+    rig.abandon(&world, changer, "CREATE TABLE late (id int PRIMARY KEY)").await;
+    rig.at_hub.run("DROP TABLE late").await;
+    world.until(5 * SECOND, || world.probe_count("transaction: a tree was reclaimed") > 0).await;
+    assert_sound(&rig.cluster, 1).await;
+}
+
+#[test]
+fn a_table_that_the_hub_has_created_late_gives_its_space_back() {
+    simulate(0..4, a_table_that_was_in_doubt_is_dropped)
+        .assert_reached(&["transaction: trees were left in doubt"]);
+    let bug = Bug("TreesStayInDoubt");
+    catch_bug_by(bug, &["did not happen within"], 0..2, a_table_that_was_in_doubt_is_dropped);
+}
+
 async fn a_table_lock_is_left_in_doubt(world: World) {
     let (mut rig, changer) = Rig::start(&world).await;
     rig.abandon(&world, changer, "BEGIN; LOCK t IN EXCLUSIVE MODE").await;

@@ -11,7 +11,7 @@ use conclave_runtime::Instant;
 use conclave_tree::{Side, TreeId, Want};
 use conclave_types::{Level, Member};
 
-use crate::fresh::TreesInDoubt;
+use crate::fresh::{Doubt, TreesInDoubt};
 use crate::{ChangePart, Database, KeyBuffer, Result, Transaction};
 
 /// Of its reads and writes together. A larger one would take the time of that member's own work.
@@ -88,7 +88,15 @@ impl Transaction {
     }
 
     /// Must precede sending it to `committer`, which may attach its new trees even after this member has stopped waiting.
-    pub fn keep_trees_for(&self, committer: Member) -> TreesInDoubt {
-        TreesInDoubt::new(&self.database, committer, self.attempt.proposal.attached.clone())
+    /// It has read the row `version_key` of the root tree, which never has the same value twice.
+    pub fn keep_trees_for(&self, committer: Member, version_key: &'static [u8]) -> TreesInDoubt {
+        let proposal = &self.attempt.proposal;
+        let read = proposal.reads.lookup().value(TreeId::ROOT, version_key);
+        let read = read.expect("invariant 4: a late commit rests on a version");
+        let version = (version_key, read.map(<[u8]>::to_vec));
+        TreesInDoubt::new(
+            &self.database,
+            Doubt { committer, version, trees: proposal.attached.clone() },
+        )
     }
 }
