@@ -1120,6 +1120,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Changed tests of 0.6.0: homes and locks](checks/changed-tests-0.6.0-homes.md)
 - [An independent review of dense logs, homes and moving locks](checks/review-of-dense-logs-and-homes.md)
 - [An independent review: the record, and the roll from 0.5.0](checks/record-and-roll-of-0.6.0.md)
+- [An independent review of changes of the catalog that the hub commits](checks/review-of-changes-of-the-catalog.md)
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)
 - [An independent review of off-loading, the shorter failover and longer logs](checks/review-of-off-loading-and-long-logs.md)
