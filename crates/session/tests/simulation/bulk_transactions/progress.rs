@@ -379,6 +379,11 @@ async fn slow_loads_begin_among_quick_ones(world: World) {
     copy(&mut first, "t", -1000..0).await;
     let delay = Duration::from_millis(5)..Duration::from_millis(6);
     world.delay_path(&cluster.node(1), &cluster.node(2), NetworkPath::Mesh, delay);
+    // Commits then keep the table for most of the time.
+    for (disk, node) in cluster.disks().into_iter().flat_map(|it| [(it.clone(), 1), (it, 2)]) {
+        let delay = Duration::from_millis(10)..Duration::from_millis(11);
+        world.delay_path(&cluster.node(node), &disk, NetworkPath::DiskData, delay);
+    }
     let quick = (0..18).map(async |number: i32| {
         let mut connection = connect(&cluster, 1 + number as u16 % 2).await;
         for start in (0..2).map(|round| (number * 2 + round) * 1000) {
@@ -387,7 +392,7 @@ async fn slow_loads_begin_among_quick_ones(world: World) {
         }
     });
     let slow = (1..=24).map(async |number: i32| {
-        world.sleep(Duration::from_millis(41) * number as u32).await;
+        world.sleep(Duration::from_millis(101) * number as u32).await;
         let mut connection = connect(&cluster, 1 + number as u16 % 2).await;
         connection.supply((0..1000).map(|id| format!("{}\tslow", number * 1_000_000 + id)), false);
         connection.refusal("COPY t FROM STDIN").await
@@ -401,5 +406,5 @@ async fn slow_loads_begin_among_quick_ones(world: World) {
 fn a_load_that_has_waited_for_the_commit_of_another_keeps_no_load_out() {
     simulate(0..8, slow_loads_begin_among_quick_ones)
         .assert_reached(&["sql: a draft waited for a table before it had begun"]);
-    catch_bug(Bug("WaitingLoadsKeepOthersOut"), 0..8, slow_loads_begin_among_quick_ones);
+    catch_bug(Bug("WaitingLoadsKeepOthersOut"), 0..256, slow_loads_begin_among_quick_ones);
 }
