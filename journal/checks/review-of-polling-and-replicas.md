@@ -33,4 +33,4 @@ That is 2% and 6% less, and less than the runs vary. In a profile spinning takes
 | `a_report_outlasts_an_idle_instances_death` | Stricter: it compares the answers. |
 | `a_check_outlives_an_instance_and_compares_no_sums_of_two_snapshots` | As strict. The old runs stay, and new ones lose the snapshot. |
 | The rig of `transaction/tests/simulation/snapshots.rs` | It asserts the same, but without replicas, which the product has. `replicas.rs` and the runs above have spills beside them. |
-| `whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once` | It reached its path in one seed of six, and had been given 64 seeds for that. |
+| `whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once` | It reached its path in one seed of six, and had been given 64 seeds for that. Those runs stay. Sixteen more force the path, and each must reach it. That change has had no second reader. |

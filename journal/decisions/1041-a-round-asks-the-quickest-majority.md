@@ -14,4 +14,4 @@ By itself it gains about a fifth for one connection: 281 to 331 payments a secon
 since a round waits for the slowest of three sleepers. It is kept because only three disks then poll, and because the figures of [1040](1040-why-open-transactions-were-slow.md) were taken with it. All five with polling were not tried.
 
 At one commit of this work, none of the four seeds of `whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once` reached the path that it demands; its other assertions held. Five of 40 seeds reached it then, and 11 of 40 before.
-It passes at the next, unchanged, but only by its schedule. It should force that path.
+It passes at the next, unchanged, but only by its schedule. It [now forces that path](../checks/review-of-polling-and-replicas.md#changed-tests).

@@ -542,33 +542,51 @@ fn a_crowd_that_is_first_to_draw_under_a_lock_takes_no_real_ones() {
 }
 
 /// Their origin has the row as they begin, and they wait for the leaf of a key that cannot be predicted.
-#[test]
-fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
+///
+/// Mostly they then stop at the row's leaf, before they can lose. One that has drawn from a sequence does not. So to
+/// make them lose, they draw first, and are kept waiting until the row's table is hot.
+async fn post_behind_a_paused_leaf(world: World, must_lose: bool) {
     const POST: &str = "UPDATE t SET n = n + 1 WHERE id = 1;
         INSERT INTO entries SELECT n FROM t WHERE id = 1";
-    simulate(0..64, |world| async move {
-        world.configure(|settings| settings.buggify = false);
-        let cluster = start(&world, 3).await;
-        world.sleep(Duration::from_secs(2)).await;
-        let hub = cluster.life(1).unwrap().layers.router().statistics().hub.unwrap().node.0;
-        let (origin, keeper) = (hub % 3 + 1, (hub + 1) % 3 + 1);
-        let mut clients =
-            join_all((0..60).map(|at| connect(&cluster, [origin, hub][at % 2]))).await;
-        clients[0].run(&format!("{TABLES}; CREATE TABLE entries (n int PRIMARY KEY)")).await;
-        clients[1].run(POST).await;
-        clients[0].run(POST).await;
-        connect(&cluster, keeper).await.run("INSERT INTO entries VALUES (1)").await;
-        cluster.node(keeper).pause();
-        let resume = async {
-            world.sleep(Duration::from_millis(500)).await;
-            cluster.node(keeper).resume();
-        };
-        let post = |(at, client)| later(&world, at as u64 % 2 * 20, client, POST);
-        let (outcomes, ()) = join(join_all(clients.iter_mut().enumerate().map(post)), resume).await;
-        assert!(outcomes.iter().all(Result::is_ok));
-        assert_eq!(clients[0].run("SELECT count(*), max(n) FROM entries").await, "63|63");
-    })
-    .assert_reached(&["sql: a loser followed its rows to their home"]);
+    let text = &if must_lose { format!("SELECT nextval('s'); {POST}") } else { POST.into() };
+    world.configure(|settings| settings.buggify = false);
+    let cluster = start(&world, 3).await;
+    world.sleep(Duration::from_secs(2)).await;
+    let router = |node| cluster.life(node).unwrap().layers.router().statistics();
+    let hub = router(1).hub.unwrap().node.0;
+    let (origin, keeper) = (hub % 3 + 1, (hub + 1) % 3 + 1);
+    let mut clients = join_all((0..60).map(|at| connect(&cluster, [origin, hub][at % 2]))).await;
+    clients[0].run(&format!("{TABLES}; CREATE TABLE entries (n int PRIMARY KEY)")).await;
+    let mut heaters = Vec::new();
+    if must_lose {
+        clients[0].run("CREATE SEQUENCE s CACHE 100").await;
+        heaters = join_all([origin, hub].map(|node| connect(&cluster, node))).await;
+    }
+    clients[1].run(text).await;
+    clients[0].run(text).await;
+    connect(&cluster, keeper).await.run("INSERT INTO entries VALUES (1)").await;
+    cluster.node(keeper).pause();
+    let heat = async |client: &mut Connection| {
+        world.sleep(Duration::from_millis(50)).await;
+        while router(origin).hot_trees == 0 {
+            later(&world, 5, client, "UPDATE t SET n = n + 1 WHERE id = 2").await.unwrap();
+        }
+    };
+    let resume = async {
+        join(join_all(heaters.iter_mut().map(heat)), world.sleep(Duration::from_millis(500))).await;
+        cluster.node(keeper).resume();
+    };
+    let post = |(at, client)| later(&world, at as u64 % 2 * 20, client, text);
+    let (outcomes, ()) = join(join_all(clients.iter_mut().enumerate().map(post)), resume).await;
+    assert!(outcomes.iter().all(Result::is_ok));
+    assert_eq!(clients[0].run("SELECT count(*), max(n) FROM entries").await, "63|63");
+    assert!(!must_lose || world.probe_count("sql: a loser followed its rows to their home") > 0);
+}
+
+#[test]
+fn whoever_loses_at_its_origin_goes_to_the_hub_and_takes_effect_once() {
+    simulate(0..16, |world| post_behind_a_paused_leaf(world, true));
+    simulate(0..64, |world| post_behind_a_paused_leaf(world, false));
 }
 
 #[test]
