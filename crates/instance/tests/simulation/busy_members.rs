@@ -4,6 +4,7 @@ use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug_by, simulate};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::drains::{ask, connect, start_as};
 use crate::run::{MILLISECOND, PATIENCE, SECOND};
@@ -79,5 +80,45 @@ fn a_newcomer_is_cold_until_it_has_the_filters_that_nobody_has_asked_it_for() {
             assert_eq!(ask(&mut client, &absent).await.error, None);
         }
         assert!(stack.database.runs().statistics().reads < before + 10);
+    });
+}
+
+const MONITOR: &str = "node3:9000";
+
+/// The status and the text with which instance 3 answers `/ready`, if it listens.
+async fn readiness(world: &World) -> Option<(String, String)> {
+    let mut stream = world.runtime().connect(MONITOR).await.ok()?;
+    let mut answer = String::new();
+    stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await.ok()?;
+    stream.read_to_string(&mut answer).await.ok()?;
+    let (head, body) = answer.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.into(), body.trim().into()))
+}
+
+#[test]
+fn a_newcomer_tells_a_load_balancer_that_it_is_warming_up_and_serves_meanwhile() {
+    simulate(0..2, |world| async move {
+        let mut cluster = start(&world, 4 << 20).await;
+        load(&cluster, 20_000).await;
+        let answer = |status: &str, text: &str| Some((status.to_owned(), text.to_owned()));
+        let (ready, warming) = (answer("200", "ready"), answer("503", "warming up"));
+        cluster.deployment.config.instances[2].monitor =
+            Some(MONITOR.to_owned().try_into().unwrap());
+        cluster.restart_with(3, |_| {});
+        let deadline = world.elapsed() + 20 * SECOND;
+        let next_other_than = async |passing: &[Option<(String, String)>]| loop {
+            world.sleep(MILLISECOND).await;
+            let now = readiness(&world).await;
+            assert!(world.elapsed() < deadline, "it stays {now:?}");
+            if !passing.contains(&now) {
+                return now;
+            }
+        };
+        assert_eq!(next_other_than(&[None, answer("503", "joining")]).await, warming);
+        let mut client = connect(&cluster, 3).await.unwrap();
+        assert_eq!(ask(&mut client, "SELECT 1 FROM past WHERE id = 2").await.error, None);
+        assert_eq!(readiness(&world).await, warming);
+        assert_eq!(next_other_than(std::slice::from_ref(&warming)).await, ready);
+        assert!(cluster.stack(3).unwrap().database.runs().statistics().resident_bytes > 10_000);
     });
 }
