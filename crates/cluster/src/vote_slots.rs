@@ -113,12 +113,20 @@ impl View {
 
     /// Whether one of `disks` has an online vote slot without which the online ones are still enough.
     pub fn can_suspend_any(&self, disks: &[DiskId]) -> bool {
-        let is_online = |other| self.has_online_vote_slot(other);
         disks.iter().any(|&disk| {
-            self.is_online(disk)
-                && self.keeps_logs(disk)
-                && self.can_spare_vote_slot(disk, self.vote_majority(), is_online)
+            self.is_online(disk) && self.keeps_logs(disk) && self.has_ample_logs_without(&[disk])
         })
+    }
+
+    /// Whether the other online vote slots lie in three groups, and in each zone with data that has a vote disk at hand.
+    /// On fewer, the loss of one group or zone would leave the end of a dead writer's log in doubt.
+    pub fn has_ample_logs_without(&self, disks: &[DiskId]) -> bool {
+        let all = self.vote_slots();
+        let kept = || all.iter().filter(|it| it.online && !disks.contains(&it.disk));
+        let mut at_hand = all.iter().filter(|it| it.online || self.is_online(it.disk));
+        kept().count() >= self.vote_majority()
+            && check_vote_groups(kept().map(|it| it.group)).is_ok()
+            && at_hand.all(|it| !it.zone_holds_data || kept().any(|other| other.zone == it.zone))
     }
 
     /// Whether the vote slot of `disk` can be spared, since `needed` others in two groups are `sound`, and online or suspended.
@@ -286,6 +294,37 @@ mod tests {
             Vec::from_iter(online.map(|it| (it.disk.0, it.changed.0))),
             [(2, 4), (4, 2), (5, 2)]
         );
+    }
+
+    #[test]
+    fn a_suspension_leaves_the_logs_in_three_groups_and_in_each_zone_with_data() {
+        let three = fixture::first_record(1, 6, &[&[1, 2], &[3, 4], &[5, 6]]);
+        let five = with_votes(&three, &[1, 2, 3, 4, 5]);
+        let suspend = |base: &Record, disks: [u16; 2]| {
+            let mut record = next(base);
+            record.view.level = conclave_types::Level::V0_6;
+            let change = Change::SuspendVoteSlots(disks.map(DiskId).into());
+            change.apply(&mut record, &Default::default()).unwrap();
+            Vec::from_iter(record.view.suspended_vote_slots().map(|it| it.0))
+        };
+        assert!(suspend(&three, [1, 2]).is_empty());
+
+        let mut crowded = five.clone();
+        crowded.view.disks.get_mut(&DiskId(5)).unwrap().failure_group = 3;
+        assert_eq!(suspend(&crowded, [1, 2]), [1]);
+
+        let mut stretched = five.clone();
+        (1..)
+            .zip([1, 2, 1, 2, 3, 2])
+            .for_each(|(it, zone)| stretched.view.zones.put_group(it, zone));
+        stretched.view.disks.get_mut(&DiskId(5)).unwrap().holds_data = false;
+        assert_eq!(suspend(&stretched, [1, 2]), [1, 2]);
+        assert_eq!(suspend(&stretched, [1, 3]), [1]);
+
+        let mut moved = five;
+        [1, 2].into_iter().for_each(|it| moved.view.set_vote_slot_online(DiskId(it), false));
+        assert!(moved.view.has_ample_logs_without(&[]));
+        assert!(!with_votes(&moved, &[1, 3, 4]).view.has_ample_logs_without(&[]));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_cluster::Change;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Event, Mode, OFFLOAD_PREFIX, Observation, PageId};
 use conclave_runtime::{Bug, Watched};
@@ -30,10 +31,14 @@ fn shape(has_vote: bool) -> Shape {
 
 /// Also returns a pair with so many `votes`.
 async fn start(world: &World, votes: usize) -> (Rig, Vec<DiskId>) {
+    start_as(world, shape(votes > 0), votes).await
+}
+
+async fn start_as(world: &World, shape: Shape, votes: usize) -> (Rig, Vec<DiskId>) {
     world.configure(|settings| settings.buggify = false);
     let (mut setup, workload) = (Setup::small(8000), Workload::new(PAGES, 8, 1, 0));
     setup.pages.checkpoint_duration = conclave_pages::Settings::default().checkpoint_duration;
-    let rig = Rig::start(world, shape(votes > 0), setup, workload).await;
+    let rig = Rig::start(world, shape, setup, workload).await;
     change_all(&rig).await;
     checkpoint(&rig).await;
     let view = rig.cluster.whole().await;
@@ -163,6 +168,33 @@ fn suspended_vote_slots_stand_in_for_one_that_fails() {
         restart_all(&rig).await;
         rig.verify_on(2).await;
         assert_eq!(flaws(&check(&rig, false).await), []);
+    });
+}
+
+/// Logs on just two vote disks could not be ended without both. So the loss of one machine would need the operator.
+#[test]
+fn a_slow_pair_with_two_of_three_votes_outlasts_the_third_and_the_writer() {
+    simulate(0..2, |world| async move {
+        let (rig, pair) = start_as(&world, Shape { vote_disks: 3, ..Shape::new(3, 4) }, 2).await;
+        limit(&rig, &pair, CRAWL);
+        // A member asks for this only when one of the two happens to be far behind the other.
+        let (membership, disks) = (rig.life(2).membership.clone(), pair.clone());
+        let suspend = async move { membership.propose(Change::SuspendVoteSlots(disks)).await };
+        rig.on(2, |_, _| suspend).await.unwrap();
+        world.sleep(SECOND).await;
+        change_together(&rig, 0..8).await.unwrap();
+        let view = rig.life(1).membership.view();
+        let other = view.vote_disks().find(|it| !pair.contains(it)).unwrap();
+        rig.cluster.disk(other.0).cut_power();
+        rig.cluster.node(2).cut_power();
+        limit(&rig, &pair, QUICK);
+        world.sleep(10 * SECOND).await;
+        let commit =
+            world.runtime().timeout(5 * SECOND, change(&rig, 1, rig.workload.page(0))).await;
+        commit
+            .expect("recovery waits for the lost disk")
+            .expect("recovery waits for the lost disk");
+        rig.verify_on(3).await;
     });
 }
 

@@ -4,7 +4,7 @@
 //! a trial of long reads.
 //!
 //! A log can pass only one failure group, and only one disk of a pair can go offline. So the vote slots of a slow pair are
-//! suspended, unless that one disk has its only vote.
+//! suspended, unless that one disk has its only vote, or too few others would be left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -104,10 +104,10 @@ impl Disks {
                     slow_at.insert(disk, now);
                 }
             }
-            if view.control == self.membership.me()
-                && !slow_at.is_empty()
-                && slow_at.values().all(|at| now - *at >= SUSPENSION)
-            {
+            // Votes may have moved meanwhile, or have been given zones.
+            let is_due = slow_at.values().all(|at| now - *at >= SUSPENSION)
+                || !view.has_ample_logs_without(&[]);
+            if view.control == self.membership.me() && !slow_at.is_empty() && is_due {
                 drop(self.membership.propose(Change::ResumeVoteSlots).await);
             }
             self.runtime.sleep(SUSPENSION / 30).await;
