@@ -208,7 +208,15 @@ impl Court<'_> {
             };
             let is_silent_on_disks = pivot.vote_silence >= limit / 2;
             // Of two that both reach the disks, the lower number stays, whichever is pivotal.
-            let is_outnumbered = others().count() > 1 && !self.minds_zones();
+            // Nor do numbers decide if only it reaches all the data, and so soon the others' disks do not count as lost.
+            let could_work = |node: &NodeEvidence| {
+                self.could_do_with(|disk| {
+                    !node.disk(disk).closed && node.disk(disk).silence < limit / 2
+                })
+            };
+            let is_outnumbered = others().count() > 1
+                && !self.minds_zones()
+                && (others().all(|it| could_work(it)) || !could_work(pivot));
             let reason = if is_silent_on_disks { Reason::Silent } else { Reason::Partitioned };
             (others().all(is_witness) && (is_silent_on_disks || is_outnumbered))
                 .then_some((reason, silence))
@@ -320,10 +328,12 @@ impl Court<'_> {
 
     /// Whether every disk that `node` has lost could go offline.
     fn could_work_alone(&self, node: &NodeEvidence) -> bool {
+        self.has_votes(node) && self.could_do_with(|disk| !node.disk(disk).is_lost(self.settings))
+    }
+
+    fn could_do_with(&self, reaches: impl Fn(DiskId) -> bool) -> bool {
         let view = &self.base.view;
-        let reaches = |disk| !node.disk(disk).is_lost(self.settings);
-        self.has_votes(node)
-            && view.group().all(|(id, _)| reaches(id) || view.is_covered(id, reaches))
+        view.group().all(|(id, _)| reaches(id) || view.is_covered(id, &reaches))
     }
 
     /// The members that may yet win a split, so that the disks which they reach must stay for now.

@@ -155,6 +155,22 @@ fn a_pivotal_node_that_is_paused_or_cut_off_goes_early_but_only_thrice_in_a_minu
     });
 }
 
+/// Both sides reach most votes. The others outnumber it, but lack both disks of a pair.
+#[test]
+fn a_pivotal_node_wins_a_split_if_only_it_reaches_all_the_data() {
+    simulate(0..8, |world| async move {
+        let cluster = start(&world, Shape { vote_disks: 5, ..Shape::new(3, 6) }).await;
+        settle_in(&cluster).await;
+        let pivot = membership(&cluster, 3);
+        pivot.set_pivotal(true);
+        world.sleep(world.random_duration(millis(300)..millis(500))).await;
+        let pair = [[1, 2], [5, 6]][world.seed() as usize % 2].map(|it| cluster.disk(it));
+        world.partition(&[&pair[..], &[cluster.node(3)]].concat(), &processes(&cluster, &[1, 2]));
+        world.sleep(seconds(3)).await;
+        assert_eq!(pivot.view().members, [pivot.me()], "the side that can work has not won");
+    });
+}
+
 #[test]
 fn disks_that_fall_silent_with_a_pivotal_node_go_with_it_and_no_others() {
     simulate(0..8, |world| async move {
