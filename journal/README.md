@@ -1117,6 +1117,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of spills, repair, checks and loads](checks/independent-review-of-scale-0.6.0.md)
 - [An independent review of open transactions: early proofs and intents](checks/review-of-open-transactions.md)
 - [An independent review of polling, smaller rounds and replicas of before-images](checks/review-of-polling-and-replicas.md)
+- [An independent review of suspended votes, withdrawn writes, heirs, splits and loads](checks/review-of-suspended-votes-and-splits.md)
 - [Changed tests of 0.6.0: sustained writes](checks/changed-tests-0.6.0-writes.md)
 - [Changed tests of 0.6.0: homes and locks](checks/changed-tests-0.6.0-homes.md)
 - [An independent review of dense logs, homes and moving locks](checks/review-of-dense-logs-and-homes.md)

@@ -1,6 +1,6 @@
 # Changed tests of 0.6.0: slow pairs
 
-None has had a second reader yet.
+[An independent review](review-of-suspended-votes-and-splits.md) found them as strict as before.
 
 | test | change | why |
 |---|---|---|
