@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use conclave_pages::{Lsn, Mode, PageId};
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, Latched, Leaf, Seen, Side, Slot, Source, TreeId, Want};
+use conclave_tree::{Forest, Generation, Latched, Leaf, Seen, Side, Slot, Source, TreeId, Want};
 use conclave_types::{Direction, KeyBuffer, KeyRange, compare_keys};
 
 use crate::batch::{Assumption, Fact};
@@ -24,12 +24,6 @@ pub(crate) struct Spot {
 }
 
 impl Spot {
-    /// No leaf is in that state, so a commit compares what was read, and searches for what is written.
-    #[inline]
-    pub fn unseen(page: PageId) -> Self {
-        Self { source: Source::unseen(page), slot: Slot::UNSEEN }
-    }
-
     #[inline]
     pub fn of(leaf: &Leaf, key: &[u8]) -> Self {
         Self { source: Source::of(leaf), slot: leaf.slot_of(key) }
@@ -91,6 +85,8 @@ pub(crate) struct ReadSet {
     compared: (usize, usize),
     /// For the points that have columns.
     compare_rows: Option<CompareRows>,
+    /// Whether a point may have a value that nobody has committed.
+    has_guesses: bool,
 }
 
 /// Finds what was read of a key. The reads are sorted only if it is asked, and they are many.
@@ -113,11 +109,19 @@ pub struct ReadMark {
 impl ReadSet {
     /// Forgets all, and keeps its buffers.
     pub fn clear(&mut self) {
-        let Self { points, point_rows, segments, segment_bytes, cuts, compared, compare_rows: _ } =
-            self;
+        let Self {
+            points,
+            point_rows,
+            segments,
+            segment_bytes,
+            cuts,
+            compared,
+            compare_rows: _,
+            has_guesses,
+        } = self;
         points.clear();
         point_rows.truncate(0);
-        (*segments, *segment_bytes, *cuts, *compared) = Default::default();
+        (*segments, *segment_bytes, *cuts, *compared, *has_guesses) = Default::default();
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -126,8 +130,8 @@ impl ReadSet {
 
     /// Forgets all scans, and the look-ups of other keys.
     pub fn keep_only(&mut self, is_kept: impl Fn(TreeId, &[u8]) -> bool) {
-        let Self { points, point_rows, compare_rows, .. } = std::mem::take(self);
-        self.compare_rows = compare_rows;
+        let Self { points, point_rows, compare_rows, has_guesses, .. } = std::mem::take(self);
+        (self.compare_rows, self.has_guesses) = (compare_rows, has_guesses);
         for (point, (key, value)) in points.into_iter().zip(point_rows.iter()) {
             if is_kept(point.tree, key) {
                 self.points.push(point);
@@ -244,6 +248,31 @@ impl ReadSet {
             slot,
         });
         self.point_rows.push(key, value.unwrap_or_default());
+    }
+
+    /// Adds a point for what another attempt has written, and whose leaf was at this `page`.
+    #[inline]
+    pub fn add_guess(&mut self, row: (TreeId, &[u8]), stored: &[u8], page: PageId) {
+        // No leaf is in that state, so a commit compares what was read, and searches for what is written.
+        let spot = Spot { source: Source::unseen(page), slot: Slot::UNSEEN };
+        self.add_point(row, (Generation::NONE, Some(stored)), spot);
+        self.has_guesses = true;
+    }
+
+    #[inline]
+    pub fn has_guesses(&self) -> bool {
+        self.has_guesses
+    }
+
+    /// Whether the leaves are here, and have all that was guessed. The commit still compares it again.
+    pub fn settle_guesses(&mut self, forest: &Forest) -> bool {
+        let is_in_leaf = |(index, want): (usize, Want)| {
+            let admits = |leaf: &Leaf, slot| matches!(Entry::at(leaf, slot), Entry::Decided(now) if self.admits(index, now));
+            self.points[index].slot != Slot::UNSEEN || forest.look_up(&want, admits) == Some(true)
+        };
+        let are_settled = self.wants().take(self.points.len()).enumerate().all(is_in_leaf);
+        self.has_guesses = !are_settled;
+        are_settled
     }
 
     /// What the latest `add_point` found.

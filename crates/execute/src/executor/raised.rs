@@ -31,7 +31,8 @@ impl Executor<'_> {
     }
 
     /// Writes to the log of the instance that runs the routine, and so again if its transaction runs again.
-    pub(crate) fn log_raised(&self, notice: &SqlError) {
+    pub(crate) fn log_raised(&mut self, notice: &SqlError) -> Flow<()> {
+        self.work.transaction.require_committed_reads()?;
         let (role, now) =
             (self.work.attempt.configuration.role.as_ref(), self.engine.runtime().now());
         let (key, mut quotas) = (role.and_then(|it| it.oid), self.engine.raised_quotas().lock());
@@ -44,5 +45,6 @@ impl Executor<'_> {
                 (shortened(&notice.message), notice.detail.as_deref().map(shortened));
             tracing::info!(target: "statement", user, text, detail, unlogged, "raised");
         }
+        Ok(())
     }
 }

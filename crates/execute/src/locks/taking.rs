@@ -193,6 +193,7 @@ impl Locking<'_, '_> {
     pub(super) async fn take(&mut self, claims: &[Claim], only_tries: bool) -> Flow<Option<Taken>> {
         let work = &mut *self.executor.work;
         if claims.iter().any(Claim::is_real) {
+            work.transaction.require_committed_reads()?;
             work.locks.pay_for(work.transaction.notes().len(), self.executor.engine)?;
             work.transaction.note_holding();
             if !work.locks.has_asked_for_rows && self.executor.engine.role().is_some() {

@@ -121,6 +121,7 @@ impl Drawing<'_, '_> {
 
     pub(super) async fn draw_shared(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
         self.note_use_of(sequence);
+        self.executor.work.transaction.require_committed_reads()?;
         self.executor.locking().before_draw().await?;
         self.executor.work.attempt.effects.order.has_drawn = true;
         let source = Source::Sequence(sequence.tree);

@@ -1,5 +1,7 @@
 //! One attempt at a transaction's steps, up to its commit or its confirmation.
 
+use std::time::Duration;
+
 use conclave_execute::change::Changer;
 use conclave_execute::executor::{Executor, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
@@ -344,6 +346,12 @@ async fn take_step(
         outcome => outcome,
     };
     executor.drawing().end_draws().await;
+    // Simulated calls share one thread, and would hardly ever be under way together.
+    let runtime = executor.engine.runtime();
+    if executor.work.transaction.speculates() && runtime.buggify("sql: a call dawdles after a step")
+    {
+        Box::pin(runtime.sleep(Duration::from_micros(100))).await;
+    }
     outcome.and_then(|()| executor.follow_mode())
 }
 

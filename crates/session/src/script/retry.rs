@@ -179,6 +179,13 @@ impl Script {
                 engine.runtime().probe("sql: a replay diverged on torn reads");
                 stop = Stop::Retry(RetryCause::Conflict);
             }
+            // Unlike other errors, this one leaves without a check of the reads, which may have caused it.
+            if matches!(stop, Stop::Abort(Abort::Lost(_)))
+                && self.phase != Phase::InDoubt
+                && self.work.transaction.require_committed_reads().is_err()
+            {
+                stop = Stop::Retry(RetryCause::Conflict);
+            }
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
             engine.retry_counts().count_cause(cause);
             match cause {

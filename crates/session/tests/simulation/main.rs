@@ -50,6 +50,7 @@ mod sequences;
 mod sessions;
 mod shown_values;
 mod signals;
+mod speculation;
 mod spools;
 mod statistics;
 mod stored_types;

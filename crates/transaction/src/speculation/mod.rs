@@ -5,8 +5,9 @@
 //! what the one before it has *written*, as soon as that has. It then commits after that one.
 //!
 //! Such a read is a guess. It is compared with the leaf at the commit like any other (invariant 1), and nothing
-//! leaves a transaction before its reads have been compared (invariant 2). So all here is only for speed: anybody
-//! may pass the queues by, and any wait may be given up.
+//! leaves a transaction before its reads have been compared (invariant 2). What takes effect at once, like a draw or
+//! a line in the log, first has [the guesses](crate::Transaction::require_committed_reads) compared. So all here is
+//! only for speed: anybody may pass the queues by, and any wait may be given up.
 //!
 //! An attempt that uses only some [`Columns`] of a row needs only those to stand. It does not queue for a row of
 //! which others change.

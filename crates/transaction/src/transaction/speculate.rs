@@ -1,12 +1,11 @@
 //! A transaction's side of [`crate::speculation`].
 
 use conclave_runtime::Bug;
-use conclave_tree::{Generation, TreeId};
+use conclave_tree::TreeId;
 
 use super::{Lead, Transaction};
-use crate::reads::Spot;
 use crate::speculation::End;
-use crate::{Admission, Columns, CompareRows, Database, Intent};
+use crate::{Admission, Columns, CompareRows, Database, Error, Intent, Result};
 
 impl Database {
     /// Must follow [`Transaction::speculate`] as soon as the transaction has ended or has to wait, since others spin for it.
@@ -38,6 +37,26 @@ impl Transaction {
         self.speculation.await_predecessors((&shared.speculations, &shared.runtime), false);
     }
 
+    /// Must precede whatever another could notice even if this attempt is lost. It is a conflict unless all that the
+    /// attempt has read of others' writes has been committed since.
+    #[inline]
+    pub fn require_committed_reads(&mut self) -> Result<()> {
+        if self.attempt.proposal.reads.has_guesses() { self.settle_guesses() } else { Ok(()) }
+    }
+
+    fn settle_guesses(&mut self) -> Result<()> {
+        self.await_predecessors();
+        let shared = &self.database.0;
+        if self.attempt.proposal.reads.settle_guesses(&shared.forest)
+            || shared.runtime.planted(Bug("EffectsRestOnGuesses"))
+        {
+            return Ok(());
+        }
+        shared.runtime.probe("transaction: an effect would have rested on an uncommitted write");
+        self.end_speculation(End::Lost);
+        Err(Error::Conflict)
+    }
+
     #[inline]
     pub(super) fn end_speculation(&mut self, end: End) {
         let shared = &self.database.0;
@@ -59,9 +78,7 @@ impl Transaction {
             return self.look_up_here(tree, key, None);
         };
         let (shared, reads) = (&self.database.0, &mut self.attempt.proposal.reads);
-        let take = |stored: &[u8], page| {
-            reads.add_point((tree, key), (Generation::NONE, Some(stored)), Spot::unseen(page));
-        };
+        let take = |stored: &[u8], page| reads.add_guess((tree, key), stored, page);
         let context = (&shared.speculations, &shared.runtime);
         let lead = if (intent == Intent::Write || self.will_write)
             && self.speculation.read(context, (tree, key), columns, take)

@@ -116,6 +116,28 @@ fn nothing_rests_on_a_write_that_was_not_committed() {
     catch_bug_by(Bug("SpeculativeReadIsTrusted"), &["a dirty read"], 0..4, run);
 }
 
+async fn effects_follow_reads_of_writes(world: World) {
+    let row = Row::hot(&world).await;
+    for commits in [true, false] {
+        let (mut first, mut second) = (row.increment().await, row.increment().await);
+        match commits {
+            true => first.transaction.commit().await.unwrap(),
+            false => first.transaction.rewind(),
+        }
+        let is_allowed = second.transaction.require_committed_reads().is_ok();
+        assert_eq!(is_allowed, commits, "a guess was misjudged");
+        assert_eq!(row.commit(second).await.is_ok(), commits);
+        row.database.end_speculation(first.admission);
+    }
+}
+
+#[test]
+fn an_effect_outside_follows_only_what_was_committed() {
+    let run = effects_follow_reads_of_writes;
+    simulate(0..4, run);
+    catch_bug_by(Bug("EffectsRestOnGuesses"), &["a guess"], 0..4, run);
+}
+
 #[test]
 fn a_write_that_is_usually_replaced_is_not_given_to_others() {
     simulate(0..4, |world| async move {
