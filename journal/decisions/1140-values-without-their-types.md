@@ -27,4 +27,4 @@ A routine's literals are read anew in all sessions. PostgreSQL does that only in
 ## The others
 
 A comparison of all 1,024 calls of one type's name on another type found that `"bit"(5)` had relatives: `"varchar"(true)`, `bpchar` of an `inet`, and `int8` of an `xid8`.
-It also showed what is left: `xid8('1'::text)` and the names of array types are no casts here, and get 42883; and `regclass('1'::text)` is accepted.
+It also showed what is left: `xid8('1'::text)` and the names of array types are no casts here, and get 42883. `regclass('1'::text)` [has since been mended](../checks/review-of-outcomes-and-audit-lines.md).

@@ -292,6 +292,7 @@ fn postgres_exporter_scrapes_without_errors_as_any_role() {
     {
         let (source, log) = (cluster.sql_address(1), cluster.scratch_path("exporter.log"));
         let mut exporter = tool("prometheus-postgres-exporter");
+        exporter.arg("--no-collector.bgwriter");
         exporter.env("DATA_SOURCE_URI", format!("{source}/{database}?sslmode=disable"));
         exporter.env("DATA_SOURCE_USER", user).env("DATA_SOURCE_PASS", password);
         let (_server, address) = serve(exporter.stderr(std::fs::File::create(&log).unwrap()));

@@ -103,7 +103,7 @@ struct LoadArguments {
     /// Also run large jobs, triggers and advisory locks
     #[arg(long)]
     back_office: bool,
-    /// Also ask pg_xact_status what has become of transactions
+    /// Also ask pg_xact_status what has become of transactions. The whole audit does that by itself
     #[arg(long)]
     asks_outcomes: bool,
     /// Load so many payments first. Each takes about 80 bytes of the disks, and 1 KB of this program's memory
@@ -190,6 +190,17 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// Level 5 keeps no outcomes, a standby settles none, full disks may lack them, and a month's jump expires them.
+fn keeps_outcomes(template: &Round, faults: &[Fault]) -> bool {
+    use Fault::{ClockJumps, FullDisks, SwitchOverAndBack, UpgradeBackAndFinalize};
+    let others = [UpgradeBackAndFinalize, SwitchOverAndBack, FullDisks, ClockJumps];
+    template.successor.is_none() && !faults.iter().any(|it| others.contains(it))
+}
+
+fn with_trades(round: Round) -> Round {
+    Round { load: Load { trades: Trade::value_variants(), ..round.load }, ..round }
+}
+
 /// Every fault once, and those that matter most to a hub, its standby, the back office and
 /// the trades again.
 fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
@@ -256,10 +267,10 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
         faults: shuffled(faults),
         placement,
         seed: rand::random(),
+        load: Load { asks_outcomes: keeps_outcomes(template, faults), ..template.load },
         ..template.clone()
     };
-    let load = Load { trades: Trade::value_variants(), ..template.load };
-    let trading = of_the_trades.into_iter().filter(is_chosen).map(|it| Round { load, ..round(it) });
+    let trading = of_the_trades.into_iter().filter(is_chosen).map(round).map(with_trades);
     let others = groups.zip(placements).chain(aimed.into_iter().filter(is_chosen));
     let reshaping = round((Fault::RESHAPING, template.placement));
     others.map(round).chain([Round { syncs_hosts: true, ..reshaping }]).chain(trading).collect()

@@ -646,7 +646,12 @@ fn audit_lines_name_the_command_and_its_objects_but_no_value() {
         ("CREATE USER bank PASSWORD 'hunter2'", "created role bank by CREATE ROLE LOGIN PASSWORD"),
         ("ALTER ROLE bank PASSWORD 'hunter2'", "changed role bank by ALTER ROLE PASSWORD"),
         ("ALTER ROLE bank SUPERUSER", "changed role bank by ALTER ROLE SUPERUSER"),
-        ("ALTER ROLE bank SET app.key = hunter2", "by ALTER ROLE SET app.key"),
+        ("ALTER ROLE bank SET app.key = hunter2", "by ALTER ROLE bank SET app.key"),
+        (
+            "CREATE FUNCTION f() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT 'hunter2'$$",
+            "function f by CREATE FUNCTION SECURITY DEFINER",
+        ),
+        ("ALTER FUNCTION f SECURITY INVOKER", "function f by ALTER FUNCTION SECURITY INVOKER"),
         ("CREATE TABLE t (n int PRIMARY KEY)", "created table t by CREATE TABLE"),
         ("GRANT SELECT, UPDATE ON t TO bank", "table t by GRANT SELECT, UPDATE TO bank"),
         (

@@ -658,6 +658,13 @@ fn the_status_of_a_transaction_is_postgresqls() {
         "BEGIN; SELECT pg_current_xact_id()",
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT txid_current()::text; TABLE t",
         "BEGIN; UPDATE t SET n = n RETURNING txid_current()",
+        "BEGIN; SELECT * FROM pg_current_xact_id()",
+        "BEGIN; SELECT DISTINCT txid_current() FROM t",
+        "BEGIN; SELECT txid_current() FROM t GROUP BY 1 ORDER BY 1",
+        "BEGIN; SELECT max(txid_current()) FROM t",
+        "BEGIN; SELECT id FROM (VALUES (txid_current()) UNION SELECT txid_current()) own (id)",
+        "BEGIN; WITH own AS (SELECT txid_current()) TABLE own",
+        "BEGIN; WITH own AS (UPDATE t SET n = n RETURNING txid_current()) TABLE own",
         "BEGIN; SAVEPOINT s; SELECT txid_current(); ROLLBACK TO s; RELEASE s; UPDATE t SET n = n",
     ];
     for (opening, ending) in openings.iter().flat_map(|it| endings.map(|ending| (it, ending))) {
@@ -680,6 +687,21 @@ fn the_status_of_a_transaction_is_postgresqls() {
         let text = "SELECT pg_xact_status($1), txid_status($2)";
         peer.exchange(&[parse("", text, &[]), message(b'D', b"S\0"), sync()])
     });
+}
+
+#[test]
+fn what_postgresql_rejects_or_does_not_find_is_not_accepted() {
+    compare(include_str!("cases/rejected.sql"));
+}
+
+#[test]
+fn statistics_that_are_not_kept_are_null() {
+    let cluster = start_cluster(false);
+    let mut peer = Peer::log_in(&cluster, 1);
+    for view in ["pg_stat_bgwriter", "pg_stat_archiver"] {
+        let answer = peer.query(&format!("SELECT (v IS NULL)::int FROM {view} v"));
+        assert!(answer.has("row '1'"), "{view}: {answer}");
+    }
 }
 
 #[test]

@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use conclave_syntax::ast::{
-    AccessStatement, AlterAction, Grant, Membership, Privilege, RoleOptions, Statement,
+    AccessStatement, AlterAction, Grant, Membership, Privilege, RoleOptions, RoutineAttribute,
+    Statement, WhichRole,
 };
 
 use super::Definer;
@@ -80,6 +81,17 @@ fn of_access(statement: &AccessStatement) -> String {
     }
 }
 
+/// Those that bear on a routine's rights.
+fn of_attribute(attribute: &RoutineAttribute) -> Option<&'static str> {
+    Some(match attribute {
+        RoutineAttribute::SecurityDefiner(true) => "SECURITY DEFINER",
+        RoutineAttribute::SecurityDefiner(false) => "SECURITY INVOKER",
+        RoutineAttribute::SearchPath(None) => "RESET search_path",
+        RoutineAttribute::SearchPath(_) | RoutineAttribute::CurrentPath => "SET search_path",
+        _ => return None,
+    })
+}
+
 fn of_action(action: &AlterAction) -> String {
     use AlterAction::*;
     let either =
@@ -144,7 +156,19 @@ fn details_of(statement: &Statement) -> String {
         Statement::Drop(drop) => Vec::from_iter(drop.objects.iter().map(|it| &*it.name)).join(", "),
         Statement::SetDefault(it) => {
             let verb = if it.value.is_some() { "SET" } else { "RESET" };
-            format!("{verb} {}", it.name.as_deref().unwrap_or("ALL"))
+            let role = match &it.role {
+                WhichRole::All => "",
+                WhichRole::Current => "CURRENT_USER ",
+                WhichRole::Session => "SESSION_USER ",
+                WhichRole::Named(name) => &format!("{name} "),
+            };
+            format!("{role}{verb} {}", it.name.as_deref().unwrap_or("ALL"))
+        }
+        Statement::CreateRoutine(create) if create.security_definer => {
+            "SECURITY DEFINER".to_owned()
+        }
+        Statement::AlterRoutine { attributes, .. } => {
+            Vec::from_iter(attributes.iter().filter_map(of_attribute)).join(" ")
         }
         Statement::SetOwner { owner, .. } => format!("OWNER TO {owner}"),
         Statement::SetSchema { schema, .. } => format!("SET SCHEMA {schema}"),

@@ -84,11 +84,13 @@ async fn pay(
     cluster: &SimulatedCluster,
     connection: &mut Connection,
     payments: &Mutex<Vec<Payment>>,
+    loads_contend: bool,
 ) -> bool {
     let world = &cluster.world;
-    // With a small cache a load takes seconds, for which it must not keep the busy row.
+    // With a small cache a load takes seconds. If it keeps the busy row for that long, little else is paid.
     let loads = world.chance(0.02);
-    let row = if !loads && world.chance(0.7) { 1 } else { world.random_in(2..50) };
+    let row =
+        if (loads_contend || !loads) && world.chance(0.7) { 1 } else { world.random_in(2..50) };
     let mut steps = vec![increment(row)];
     steps.extend(loads.then(|| LOAD.to_owned()));
     let shown = match world.random_in(0..8) {
@@ -143,7 +145,7 @@ async fn pay(
     told == Some(Committed)
 }
 
-async fn pay_through_faults(world: World, mistakes: f64) {
+async fn pay_through_faults(world: World, mistakes: f64, loads_contend: bool) {
     world.force_buggify(MISTAKE, mistakes);
     let cluster = &start_with(&world, 3, |settings| {
         let routing = &mut settings.routing;
@@ -158,7 +160,7 @@ async fn pay_through_faults(world: World, mistakes: f64) {
             let connecting = connect(cluster, 1 + client % 3);
             if let Ok(Ok(mut connection)) = world.runtime().timeout(SECOND, connecting).await {
                 let paying = async {
-                    while !stop.get() && pay(cluster, &mut connection, &own).await {
+                    while !stop.get() && pay(cluster, &mut connection, &own, loads_contend).await {
                         world.sleep(world.random_duration(MILLISECOND..60 * MILLISECOND)).await;
                     }
                 };
@@ -188,7 +190,7 @@ async fn pay_through_faults(world: World, mistakes: f64) {
     }
     let (landed, all) =
         (query(cluster, 1, "SELECT id FROM trail ORDER BY id").await, all.into_inner());
-    assert!(all.len() > 30, "little was paid");
+    assert!(all.len() > if loads_contend { 0 } else { 30 }, "little was paid");
     for payment in &all {
         let truth = if landed.binary_search(&payment.id).is_ok() { Committed } else { Aborted };
         let last = world.within(PATIENCE, final_status(cluster, payment.id)).await;
@@ -202,15 +204,21 @@ async fn pay_through_faults(world: World, mistakes: f64) {
 
 #[test]
 fn an_outcome_is_final_and_true_whatever_fails() {
-    simulate(0..10, |world| pay_through_faults(world, 0.0)).assert_reached(&[
+    simulate(0..10, |world| pay_through_faults(world, 0.0, false)).assert_reached(&[
         "sql: settled the outcome of a lost transaction",
         "sql: an interactive transaction ended on the hub",
     ]);
 }
 
 #[test]
+fn an_outcome_is_final_and_true_when_large_work_has_the_busy_row() {
+    simulate(0..10, |world| pay_through_faults(world, 0.0, true))
+        .assert_reached(&["sql: settled the outcome of a lost transaction"]);
+}
+
+#[test]
 fn an_outcome_is_true_even_if_a_live_session_is_taken_for_lost() {
-    let mistaken = |world| pay_through_faults(world, 0.7);
+    let mistaken = |world| pay_through_faults(world, 0.7, false);
     simulate(0..4, mistaken)
         .assert_reached(&["sql: a commit came after it was said to be aborted"]);
     for bug in ["AbortIsNotStored", "CommitIgnoresAbortedRow"] {

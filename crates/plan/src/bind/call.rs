@@ -149,7 +149,13 @@ impl Binder<'_> {
 
     pub(super) fn plain_function(&mut self, call: &FunctionCall) -> Result<Called> {
         require_plain(unqualified(&call.name), call)?;
-        let arguments = self.arguments(call)?;
+        let mut arguments = self.arguments(call)?;
+        if let ("regclass", [written], [value]) =
+            (unqualified(&call.name), &call.arguments[..], &arguments[..])
+            && self.spells_relation(written, value)
+        {
+            return Ok(Called::Value(self.relation_named(arguments.remove(0))));
+        }
         self.function_of(call, arguments)
     }
 

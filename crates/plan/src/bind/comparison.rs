@@ -187,6 +187,9 @@ impl Binder<'_> {
         if values.clone().into_iter().any(|it| self.hides_domain(it)) {
             self.hidden_domains.insert(slot);
         }
+        if values.clone().into_iter().any(|it| self.has_identifier(it)) {
+            self.identifier_slots.insert(slot);
+        }
         let shape = self.shape_of(values.clone());
         if matches!(shape, Shape::Mixed) && values.into_iter().any(|it| self.has_row_with_oid(it)) {
             self.mixed_with_oids.insert(slot);

@@ -44,7 +44,7 @@ impl Binder<'_> {
         Ok(if is_checked { converted } else { converted.map(|it| self.check_fields(it)) })
     }
 
-    fn is_from_client(&self, value: &Expression) -> bool {
+    pub(super) fn is_from_client(&self, value: &Expression) -> bool {
         self.variables.is_none() && value.as_slot().is_some_and(|it| it < self.parameters.len())
     }
 

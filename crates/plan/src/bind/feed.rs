@@ -4,7 +4,7 @@ use conclave_value::{Result, Type, choose_overload};
 
 use super::Binder;
 use super::call::Called;
-use crate::plan::{Builtin, Expression, ListSource, Operation, Task};
+use crate::plan::{Body, Builtin, Expression, ListSource, Operation, Task};
 use crate::replication::FeedFunction;
 use crate::stop::unsupported;
 
@@ -24,20 +24,31 @@ impl FeedFunction {
     }
 }
 
-/// Whether a result is made from the transaction's identifier, and not just by a routine that is given that.
-pub(super) fn shows_identifier(result: &Expression) -> bool {
-    match &result.operation {
-        Operation::Task(task) => {
-            matches!(**task, Task::Builtin(Builtin::Feed(FeedFunction::TransactionId)))
-                || result
-                    .as_subquery()
-                    .is_some_and(|it| it.query.outputs.iter().any(shows_identifier))
-        }
-        _ => result.operands.iter().any(shows_identifier),
-    }
-}
-
 impl Binder<'_> {
+    /// Whether a value is made from the transaction's identifier, and not just by a routine that is given that.
+    pub(super) fn has_identifier(&self, value: &Expression) -> bool {
+        let any = |all: &[Expression]| all.iter().any(|it| self.has_identifier(it));
+        match &value.operation {
+            Operation::Task(task) => {
+                matches!(**task, Task::Builtin(Builtin::Feed(FeedFunction::TransactionId)))
+                    || value.as_subquery().is_some_and(|it| any(&it.query.outputs))
+            }
+            _ => {
+                value.as_slot().is_some_and(|it| self.identifier_slots.contains(&it))
+                    || any(&value.operands)
+            }
+        }
+    }
+
+    pub(super) fn shows_identifier(&self, body: &Body) -> bool {
+        let results = match body {
+            Body::Query(query) | Body::CopyOut(query, _) => &query.outputs,
+            Body::Modify(modify) => &modify.returning,
+            _ => return false,
+        };
+        results.iter().any(|it| self.has_identifier(it))
+    }
+
     pub(super) fn feed_function(
         &mut self,
         name: &str,

@@ -88,6 +88,8 @@ pub struct Binder<'a> {
     shapes: BTreeMap<Slot, comparison::Shape>,
     /// Those of them whose rows are not alike, and may have an oid.
     mixed_with_oids: BTreeSet<Slot>,
+    /// The slots whose values are made from the transaction's identifier.
+    identifier_slots: BTreeSet<Slot>,
     /// How many rows have been compared on the word of their shapes.
     compared_row_count: std::cell::Cell<usize>,
     /// Of the slots that hold a domain's values, or an array of them.
@@ -287,6 +289,7 @@ impl<'a> Binder<'a> {
             references: Vec::new(),
             shapes: BTreeMap::new(),
             mixed_with_oids: BTreeSet::new(),
+            identifier_slots: BTreeSet::new(),
             compared_row_count: 0.into(),
             domains: BTreeMap::new(),
             hidden_domains: BTreeSet::new(),
@@ -362,12 +365,8 @@ impl<'a> Binder<'a> {
         let hidden: usize = self.locked.iter().map(|table| table.width()).sum();
         fields.iter_mut().for_each(|fields| fields.truncate(fields.len() - hidden));
         let mut plan = Plan::new(body, fields);
+        plan.shows_identifier = self.shows_identifier(&plan.body);
         plan.locked = self.locked;
-        plan.shows_identifier = match &plan.body {
-            Body::Query(query) => query.outputs.iter().any(feed::shows_identifier),
-            Body::Modify(modify) => modify.returning.iter().any(feed::shows_identifier),
-            _ => false,
-        };
         let results = plan.fields.iter().flatten().map(|it| it.declared.base);
         plan.is_typed_anew =
             results.chain(self.parameters.iter().copied()).any(Type::is_of_level_6);

@@ -410,12 +410,27 @@ impl Binder<'_> {
         }
         let is_literal = value.base() == Type::Unknown;
         let is_name = value.base().is_string() || is_literal;
+        let is_text = self.is_relation_name(&value) && !self.is_from_client(&value);
         let value =
             self.convert(value, if is_name { Type::Text } else { Type::Oid }, Coercion::Explicit)?;
         if let Some(name) = value.as_constant().and_then(Value::as_str).filter(|_| is_literal) {
             self.require_object(target, name)?;
         }
-        Ok(Some(self.task(Task::System(system::cast_to(target)), vec![value], target)))
+        Ok(Some(self.task(Task::System(system::cast_to(target, is_text)), vec![value], target)))
+    }
+
+    /// Whether digits in it would be a name. A stored definition keeps its meaning.
+    fn is_relation_name(&self, value: &Expression) -> bool {
+        matches!(value.base(), Type::Text | Type::Varchar) && !self.is_in_view && !self.is_strict()
+    }
+
+    /// The same, for the operand of a cast. A bare parameter, or a lifted literal, is a text only here.
+    pub(super) fn spells_relation(&self, written: &Expr, value: &Expression) -> bool {
+        self.is_relation_name(value) && !matches!(written.kind, ast::ExprKind::Parameter(_))
+    }
+
+    pub(super) fn relation_named(&mut self, name: Expression) -> Expression {
+        self.task(Task::System(system::cast_to(Type::RegClass, true)), vec![name], Type::RegClass)
     }
 
     /// A literal that names nothing is an error even if no row comes to need it. Our own catalog has less

@@ -103,6 +103,7 @@ impl Binder<'_> {
 
     fn cast(&mut self, expr: &Expr, inner: &Expr, target: &ast::TypeName) -> Result<Expression> {
         let written = self.catalog.declared(target)?;
+        let is_named = matches!(target, ast::TypeName::Named { .. });
         let target = match written.domain() {
             None => DeclaredType { base: self.as_stored(written.base), ..written },
             Some(_) => written,
@@ -118,7 +119,17 @@ impl Binder<'_> {
         if operand.declared == target && !is_spelt {
             self.trace(|it| it.idle_casts.push([expr.position, inner.position]));
         }
-        let converted = self.convert(operand, target, Coercion::Explicit)?;
+        if target == Type::RegClass.into() && self.spells_relation(inner, &operand) {
+            return Ok(self.relation_named(operand));
+        }
+        let may_lack_type = is_named
+            && target.base.fields().is_some()
+            && self.variables.is_some_and(|it| it.is_held_row(&operand));
+        let mut converted = self.convert(operand, target, Coercion::Explicit)?;
+        if may_lack_type {
+            let error = error!(CANNOT_COERCE, "cannot cast type record to {target}");
+            converted = crate::routine::or_fail(converted, error);
+        }
         Ok(self.without_domain_of_elements(converted))
     }
 

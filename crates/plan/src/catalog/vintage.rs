@@ -216,7 +216,7 @@ mod tests {
         ];
         assert_eq!(
             counts,
-            [440, 116, 28],
+            [440, 117, 28],
             "`added_at` must have each new function and each new form"
         );
     }

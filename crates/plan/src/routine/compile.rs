@@ -683,7 +683,7 @@ fn unplaced(mut error: SqlError) -> SqlError {
     error
 }
 
-pub(super) fn or_fail(value: Expression, error: SqlError) -> Expression {
+pub(crate) fn or_fail(value: Expression, error: SqlError) -> Expression {
     let declared = value.declared;
     Expression::new(
         Operation::Coalesce,

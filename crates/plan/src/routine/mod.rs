@@ -24,6 +24,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{Condition, RaiseLevel};
 use conclave_value::{DeclaredType, Result, SqlError, SqlState, Type};
 
+pub(crate) use self::compile::or_fail;
 pub use self::cursors::{CursorAction, Destination};
 pub use self::readings::Readings;
 pub use self::variables::Variables;

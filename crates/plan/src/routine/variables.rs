@@ -293,15 +293,27 @@ impl Variables {
         }
     }
 
-    /// Whether the slot is that of a record's field which may have a domain that its type lacks.
-    pub(crate) fn hides_domain(&self, slot: Slot) -> bool {
+    /// Whether it reads a record that was assigned a row as one value. If that is null, the record has no type.
+    pub(crate) fn is_held_row(&self, value: &Expression) -> bool {
+        let Some((slot, row)) = Record::unguarded(value) else { return false };
+        row.as_slot() == Some(slot + 1)
+            && self.record_with(slot + 1).is_some_and(|it| it.held_row().is_some())
+    }
+
+    /// The record that has a field in this slot.
+    fn record_with(&self, slot: Slot) -> Option<&Record> {
         fuel::note(self.entries.len());
         let declared = self.entries.iter().filter_map(|entry| match &entry.kind {
             Kind::Record(record) => Some(record),
             _ => None,
         });
         let has_it = |it: &&Record| (it.slot + 1..=it.slot + RECORD_WIDTH).contains(&slot);
-        let record = self.found.iter().chain(declared).find(has_it);
+        self.found.iter().chain(declared).find(has_it)
+    }
+
+    /// Whether the slot is that of a record's field which may have a domain that its type lacks.
+    pub(crate) fn hides_domain(&self, slot: Slot) -> bool {
+        let record = self.record_with(slot);
         record.and_then(|it| it.fields.get(slot - it.slot - 1)).is_some_and(|it| it.hides_domain)
     }
 

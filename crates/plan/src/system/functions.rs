@@ -77,6 +77,7 @@ static FUNCTIONS: &[SystemFunction] = {
             |_, _| Vec::from_iter(keywords::all().into_iter().map(keyword));
 
         "regclass"(Text) -> RegClass => |it, given| refer(it, RegClass, given)?;
+        "regclass of a name"(Text) -> RegClass => |it, given| refer_by_name(it, RegClass, given)?;
         "regtype"(Text) -> RegType => |it, given| refer(it, RegType, given)?;
         "regproc"(Text) -> RegProc => |it, given| refer(it, RegProc, given)?;
         "regprocedure"(Text) -> RegProcedure => |it, given| refer(it, RegProcedure, given)?;
@@ -231,9 +232,15 @@ fn refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<V
     Ok(lookup(session).reference(kind, identify(session, kind, arguments)?))
 }
 
+fn refer_by_name(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Value> {
+    let lookup = lookup(session);
+    Ok(lookup.reference(kind, lookup.find_by_name(kind, text(arguments))?))
+}
+
 /// Null if there is no such object.
 fn try_to_refer(session: &dyn SessionView, kind: Type, arguments: &[Value]) -> Result<Value> {
-    refer(session, kind, arguments).or_else(|error| match error.state {
+    refer_by_name(session, kind, arguments).or_else(|error| match error.state {
+        SqlState::SYNTAX_ERROR if kind == Type::RegType => Err(error),
         SqlState::FEATURE_NOT_SUPPORTED | SqlState::INVALID_NAME => Err(error),
         _ => Ok(Value::Null),
     })
@@ -374,8 +381,13 @@ pub(crate) fn function_count() -> usize {
 }
 
 /// Converts a name or an oid to one of the `reg…` types.
-pub fn cast_to(target: Type) -> &'static SystemFunction {
-    FUNCTIONS.iter().find(|it| it.names == [target.internal_name()]).expect("each has a cast")
+/// Only to `regclass` has a `text` a cast of its own, which takes no number.
+pub fn cast_to(target: Type, is_from_text: bool) -> &'static SystemFunction {
+    let name = match target {
+        Type::RegClass if is_from_text => "regclass of a name",
+        _ => target.internal_name(),
+    };
+    FUNCTIONS.iter().find(|it| it.names == [name]).expect("each has a cast")
 }
 
 /// A declared type for the rows of a built-in function, so that a field can be selected from one.

@@ -119,6 +119,11 @@ impl<'a> Lookup<'a> {
         if let Some(oid) = text.parse().ok().or((text == "-").then_some(0)) {
             return Ok(oid);
         }
+        self.find_by_name(kind, text)
+    }
+
+    /// Digits too are a name here.
+    pub fn find_by_name(&self, kind: Type, text: &str) -> Result<Oid> {
         let (catalog, name) = (self.catalog, &*parse_name(text));
         if unqualified(name).is_empty() {
             fail!(SYNTAX_ERROR, "invalid name syntax");

@@ -40,7 +40,7 @@ impl Parser<'_> {
         } else if !routine.is_procedure {
             self.routine_result(&mut routine)?;
         }
-        let (mut language, mut body) = (None, None);
+        let (mut language, mut body, mut given) = (None, None, Vec::new());
         while !self.at_statement_end() {
             let is_repeated = match self.symbol() {
                 "language" => {
@@ -52,7 +52,7 @@ impl Parser<'_> {
                     self.after("as", |parser| parser.expect_token(Kind::String))?,
                 )
                 .is_some(),
-                _ => self.add_attribute(&mut routine).map(|()| false)?,
+                _ => self.add_attribute(&mut routine, &mut given).map(|()| false)?,
             };
             if is_repeated {
                 return Err(self.invalid("conflicting or redundant options"));
@@ -206,9 +206,33 @@ impl Parser<'_> {
         )
     }
 
-    fn add_attribute(&mut self, routine: &mut CreateRoutine) -> Result<()> {
+    /// Only settings may be repeated. `given` has the options that came before.
+    fn new_attribute(&mut self, given: &mut Vec<&'static str>) -> Result<RoutineAttribute> {
         use RoutineAttribute::*;
-        match self.routine_attribute()? {
+        let repeated = self.invalid("conflicting or redundant options");
+        let hint = ["cost", "rows", "parallel"].into_iter().find(|it| self.at(it));
+        let attribute = self.routine_attribute()?;
+        let option = match attribute {
+            SearchPath(_) | CurrentPath => return Ok(attribute),
+            SecurityDefiner(_) => "security",
+            Volatility { .. } => "volatility",
+            Strict(_) => "strict",
+            Hint => hint.unwrap_or("leakproof"),
+        };
+        if given.contains(&option) {
+            return Err(repeated);
+        }
+        given.push(option);
+        Ok(attribute)
+    }
+
+    fn add_attribute(
+        &mut self,
+        routine: &mut CreateRoutine,
+        given: &mut Vec<&'static str>,
+    ) -> Result<()> {
+        use RoutineAttribute::*;
+        match self.new_attribute(given)? {
             it if routine.is_procedure && it.is_for_functions() => {
                 return Err(invalid_definition("invalid attribute in procedure definition"));
             }
@@ -233,9 +257,10 @@ impl Parser<'_> {
         if let Some(to) = self.after("rename to", Self::name)? {
             return Ok(Statement::RenameRoutine { kind, object, to });
         }
-        let mut attributes = vec![self.routine_attribute()?];
+        let given = &mut Vec::new();
+        let mut attributes = vec![self.new_attribute(given)?];
         while !self.at_statement_end() && !self.eat("restrict") {
-            attributes.push(self.routine_attribute()?);
+            attributes.push(self.new_attribute(given)?);
         }
         Ok(Statement::AlterRoutine { kind, object, attributes })
     }

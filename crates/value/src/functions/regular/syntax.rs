@@ -210,6 +210,9 @@ impl Parser<'_> {
     }
 
     fn leading_options(&mut self) -> Result<()> {
+        if self.options.is_literal && (self.options.stops_at_lines || self.options.anchors_lines) {
+            return Err(invalid("invalid argument to regex function"));
+        }
         if self.options.is_literal || self.eat("***=") {
             self.options.is_literal = true;
             return Ok(());
