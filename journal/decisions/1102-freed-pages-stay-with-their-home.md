@@ -23,3 +23,8 @@ Ledgers have always listed trunks, so no format changes, and 0.5.0 adopts them. 
 | trunks taken from the space page | 164 | 0 |
 
 No split waited in either, at that rate. **Whether the wait of 2 s is gone can only be seen on separate machines.**
+
+## A lost spare
+
+The demand was at first the pool's target, which falls to its least for 2.5 to 5 s when one spare is lost from the cache. In seed 1 an instance kept nothing for 3.5 s, and then took back from the space page what it had freed: 55 visits in all.
+Kept pages need not be cached, so the demand is now what was lately spent, whatever was lost.

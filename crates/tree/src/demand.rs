@@ -48,14 +48,18 @@ impl Demand {
     }
 
     pub fn is_raised(&self) -> bool {
-        self.target() > *self.limits.start()
+        self.lately_spent() > *self.limits.start()
+    }
+
+    /// Within the limits. Lost spares do not lower it: they tell how many can be cached, not how many will be used.
+    pub fn lately_spent(&self) -> usize {
+        self.current.spent.max(self.previous.spent).clamp(*self.limits.start(), *self.limits.end())
     }
 
     pub fn target(&self) -> usize {
-        let (least, most) = self.limits.clone().into_inner();
         match self.current.has_lost_spares || self.previous.has_lost_spares {
-            true => least,
-            false => self.current.spent.max(self.previous.spent).clamp(least, most),
+            true => *self.limits.start(),
+            false => self.lately_spent(),
         }
     }
 }
@@ -80,5 +84,13 @@ mod tests {
         assert_eq!(target_after(4, 500, true), 4);
         assert_eq!(target_after(6, 500, false), 4);
         assert_eq!(target_after(7, 0, false), 100);
+    }
+
+    #[test]
+    fn a_lost_spare_lowers_the_target_but_not_the_demand_for_freed_pages() {
+        let mut demand = Demand::new(4, 100);
+        (0..50).for_each(|_| demand.note_spent());
+        demand.note_lost();
+        assert_eq!((demand.target(), demand.lately_spent(), demand.is_raised()), (4, 50, true));
     }
 }

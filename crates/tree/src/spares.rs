@@ -166,7 +166,7 @@ impl Pool {
         let mut state = self.state.lock();
         state.demand.advance_to(now);
         (state.demand.is_raised() || is_forced)
-            && state.cold.len() < DEMANDS_KEPT * state.demand.target()
+            && state.cold.len() < DEMANDS_KEPT * state.demand.lately_spent()
             && (1..BATCHES_KEPT_MAX).contains(&state.unspent.len())
     }
 
