@@ -38,8 +38,8 @@ A run of the whole simulated suite showed these as the review ended. Neither was
 
 | test | failure |
 |---|---|
-| `neither_writers_nor_other_migrations_starve_a_migration_or_fail_it` | In seed 218, without the planted bug, a writer's `INSERT` gets 40P01. For that symptom the early moves of locks had been taken back once. The cause is not known. |
-| `busy_instances_reuse_what_they_free_without_the_space_page_and_leak_nothing_when_they_die` | In seed 1, 2,703 freed pages take 55 visits of the space page, where 42 are allowed. That seed does not come to its check for leaks, and the planted bugs are not tried. |
+| `neither_writers_nor_other_migrations_starve_a_migration_or_fail_it` | In seed 218, without the planted bug, a writer's `INSERT` gets 40P01. For that symptom the early moves of locks had been taken back once. Since mended ([901](../decisions/901-locks-follow-their-sole-user.md)). |
+| `busy_instances_reuse_what_they_free_without_the_space_page_and_leak_nothing_when_they_die` | In seed 1, 2,703 freed pages take 55 visits of the space page, where 42 are allowed. That seed does not come to its check for leaks, and the planted bugs are not tried. Since mended ([1102](../decisions/1102-freed-pages-stay-with-their-home.md)). |
 
 ## Leads, and what was not tried
 

@@ -42,5 +42,8 @@ With it, a writer beside a migration got 40P01 in seeds 11 and 167 of 200 (`neit
 **It had only exposed a fault.** The table's locks and its sequence's now had different masters, so neither saw the cycle. A master picks a victim that can let go unseen, which is the migration.
 The survey that finds all other cycles picks by the kind of wait and the pid, and so failed the writer. Several homes, or a session's advisory lock, could do the same, against what the manual says.
 
-A survey's answers cannot get another field. So whoever can let go unseen now does that when it has seen the same cycle twice, which is before anybody's 0.8 s are over. It does so once: if the cycle
+A survey's answers cannot get another field. So whoever can let go unseen now does that when two surveys in a row have shown it in a cycle, which is before anybody's 0.8 s are over. It does so once: if the cycle
 rests on its session's locks, letting go does not help, and each new wait would start the others' time afresh. One that has given way before is still ranked like any other.
+
+**At first it had to be the same cycle, and seed 218 still failed a writer.** The migration was in four cycles, one with each writer, and a survey shows only one. That one ran through a forwarded writer, whose wait began anew
+with each of a rival's changes of schema. So the migration never saw a cycle twice, while a writer at the hub saw its own last 0.9 s. Any two cycles now do. If both were phantoms, that costs one unseen run. Seeds 0 to 999 pass.

@@ -67,6 +67,13 @@ pub struct Cycle {
     pub has_leftovers: bool,
 }
 
+impl Cycle {
+    /// Whether only somebody's letting go will end it.
+    pub fn is_true(&self) -> bool {
+        !self.is_of_turns && !self.has_leftovers
+    }
+}
+
 impl Waits {
     pub(super) fn of(engine: &Engine) -> Self {
         let listed: Vec<_> = engine.sessions().listed.lock().by_pid.values().cloned().collect();

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, error};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 
 use crate::activity::{Cycle, find_cycle};
 use crate::executor::Executor;
@@ -27,7 +27,8 @@ pub(crate) struct Waiting {
     suspected: Option<(Cycle, Instant)>,
     /// It waits only for its turn, and those before it wait for this session.
     pub may_jump_queue: bool,
-    /// Two surveys have shown the same cycle, and only somebody's letting go will end it.
+    /// Two surveys in a row have shown it in a cycle that only somebody's letting go will end. It need not be the same one:
+    /// of the many that it may be in, each survey shows one, and forwarded waits begin anew with each change of schema.
     pub is_in_true_cycle: bool,
 }
 
@@ -115,6 +116,7 @@ impl Locking<'_, '_> {
         };
         self.release_unlocked().await?;
         let now = engine.runtime().now();
+        let was_in_true_cycle = suspected.as_ref().is_some_and(|(earlier, _)| earlier.is_true());
         let since = suspected.filter(|(earlier, _)| *earlier == cycle).map(|(_, since)| since);
         let limit = match cycle.has_leftovers && !cycle.is_of_turns {
             true => LEFTOVER_PATIENCE,
@@ -123,7 +125,11 @@ impl Locking<'_, '_> {
         let has_lasted = since.is_some_and(|at| now - at >= limit);
         let (must_break, is_of_turns) = (cycle.is_mine && has_lasted, cycle.is_of_turns);
         wait.may_jump_queue |= must_break && is_of_turns;
-        wait.is_in_true_cycle = since.is_some() && !is_of_turns && !cycle.has_leftovers;
+        wait.is_in_true_cycle = cycle.is_true()
+            && match engine.runtime().planted(Bug("GivesWayOnlyInTheSameCycle")) {
+                true => since.is_some(),
+                false => was_in_true_cycle,
+            };
         wait.suspected = Some((cycle, since.unwrap_or(now)));
         Ok(must_break && !is_of_turns)
     }

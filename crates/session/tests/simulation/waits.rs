@@ -81,6 +81,54 @@ fn one_who_can_let_go_unseen_gives_way_also_in_a_cycle_that_no_master_sees() {
     catch_bug_by(Bug("SurveysIgnoreWhoCanGiveWay"), &["40P01"], 0..4, test);
 }
 
+/// The whole transaction is in two such cycles. Its surveys show the first, in which a session keeps beginning a new wait.
+async fn meet_in_a_lasting_and_a_changing_cycle(world: World) {
+    let (cluster, _, _) = pair(&world).await;
+    let mut restless = connect(&cluster, 1).await;
+    let mut b = connect(&cluster, 1).await;
+    let mut a = connect(&cluster, 1).await;
+    let mut whole = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+    a.run(TABLES).await;
+    restless.run("SET lock_timeout = 250").await;
+    restless.run("BEGIN; SELECT FROM rows WHERE id = 1 FOR SHARE; SAVEPOINT s").await;
+    a.run("BEGIN; SELECT FROM rows WHERE id = 1 FOR SHARE").await;
+    b.run("SELECT pg_advisory_lock(1)").await;
+    b.run("BEGIN; LOCK u").await;
+    let of_whole = "DO 'BEGIN PERFORM pg_advisory_xact_lock(2); PERFORM pg_sleep(0.05);
+        PERFORM FROM rows WHERE id = 1 FOR UPDATE; END'";
+    let of_b = async {
+        let outcome = later(&world, 200, &mut b, "SELECT pg_advisory_xact_lock(2)").await;
+        b.run("ROLLBACK").await;
+        b.run("SELECT pg_advisory_unlock(1)").await;
+        outcome
+    };
+    let of_restless = async {
+        let mut waits = 0;
+        while restless.query("SELECT pg_advisory_xact_lock_shared(1)").await.is_err() {
+            waits += 1;
+            assert!(waits < 8, "nobody has given way within two seconds");
+            restless.run("ROLLBACK TO s").await;
+        }
+        restless.run("COMMIT").await;
+    };
+    let of_a = later(&world, 200, &mut a, "SELECT pg_advisory_xact_lock_shared(1); COMMIT");
+    let (outcomes, ()) = join(join3(whole.query(of_whole), of_a, of_b), of_restless).await;
+    let errors = Vec::from_iter(<[_; 3]>::from(outcomes).into_iter().filter_map(Result::err));
+    assert!(errors.is_empty(), "somebody has failed with {errors:?}");
+}
+
+#[test]
+fn it_gives_way_also_if_each_survey_shows_another_cycle() {
+    let test = meet_in_a_lasting_and_a_changing_cycle;
+    simulate(0..8, test).assert_reached(&["sql: gave way in a cycle that no master saw"]);
+    catch_bug_by(
+        Bug("GivesWayOnlyInTheSameCycle"),
+        &["40P01", "nobody has given way"],
+        0..16,
+        test,
+    );
+}
+
 #[test]
 fn a_long_wait_without_a_cycle_is_no_deadlock() {
     simulate(0..1, |world| async move {
