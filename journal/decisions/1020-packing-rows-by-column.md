@@ -51,3 +51,14 @@ None is worse. One frame in 49 is still packed both ways, and the better way is 
 
 **The price:** a recovery and a warm spare spend 0.3 µs more on each payment, and read 38% fewer bytes.
 What all changes of the day gain together is in [1021](1021-thrifty-merges.md).
+
+## By itself
+
+In turn, on 8 cores of a busy machine: 3 instances, disks in memory, logs of 160 MiB, *customers* at 50,000 a second for 30 s, at which merges are not thrifty. The books verified in all.
+The new program also spreads its checkpoints, which changes no bytes.
+
+| | 5c222ef7 | after |
+|---|---|---|
+| bytes a payment, without runs | 2,563; 2,566; 2,569 | 1,930; 1,947; 1,949 |
+| of those, pages, since so small a log now holds more | 801; 801; 808 | 552; 556; 559 |
+| p99, ms | 15; 14; 13 | 12; 17; 25 |

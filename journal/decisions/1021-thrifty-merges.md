@@ -41,3 +41,30 @@ Instead a thrifty member compares the time of its runs' recent writes with their
 
 A checkpoint's pace comes every 25 ms, and what it made due left within about 6 ms, at some 900 MB/s by arithmetic. It is now spread over the tick.
 **Neither of these two was measured by itself.**
+
+## Measured, with the packing of logs
+
+An idle 32-core machine, *customers*, 8 instances, 24 disks and 3,000 connections, without link-time optimisation or a profile. *Off* is the same program with all these changes switched off.
+**Each row is one run,** and only the first had its books verified. That one was also disturbed: the host kept the processors waiting for 56 s. About the first minute of each cluster has its log's fillers.
+
+| history; offered; seconds | | settled | p50, p99 in ms | longest gap, ms | bytes a payment |
+|---|---|---|---|---|---|
+| 100 million; 200,000; 182 | on | 200,090 | 221, **1,622** | 38 | 1,674; about 1,470 after the first 52 s |
+| the same; 91 | off | 188,119 | 243, 5,472 | 213 | 2,343 |
+| 40 million; 150,000; 48 | on | 150,017 | 6.8, **22** | 71 | 2,179 |
+| the same | off | 150,008 | 6.2, 32 | 82 | 2,701 |
+| then 120,000; 36 | on | 120,049 | 5.9, 13 | 11 | 2,238 |
+| then flat out; 20 | on | 220,503 | 13, 26 | 27 | 1,546 |
+| disks in memory, 40 million; 170,000; 50 | on | 169,949 | 6.0, 27 | 33 | 2,134 |
+| then 200,000; 30 | on | 200,034 | 6.5, 90 | 13 | 1,618 |
+
+**The rate holds, and the target's p99 is missed.** The tables had up to nine layers, where the shorter run without thrift had six. Runs were 414 bytes against 530, over unequal times; thrift was not timed by itself.
+
+**What stands in the way** is now the hub. Flat out gives only a tenth more than the target, with a third of a payment's time in the hub's queue, and p99 is missed with disks in memory too.
+A slow spell of the device costs up to a tenth of the rate, where it cost a quarter, but that backlog takes as long again to clear. A release build was not tried.
+
+## Not built
+
+- **Packing pages on the hub's link.** It would save about 180 of some 1,100 bytes, for processor time on the hub, which is scarcer.
+- **Logging an emptied leaf in place of writing it.** About 60 bytes, by arithmetic, and it would need an exception to the marks.
+- **Stopping at the newest layer,** and anything for filters that do not fit ([980](980-twelve-planes.md)). Thrift's further layers make both worth more. Reads of old rows under thrift were not measured.
