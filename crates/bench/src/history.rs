@@ -155,7 +155,7 @@ impl Sums {
                     hand_in(std::mem::replace(own, (place, Sum::default())));
                 }
                 let times = end(account as u64).saturating_sub(sequence).div_ceil(HISTORY_PERIOD);
-                own.1.gain += gain * times as i64;
+                own.1.gain += gain * (times % 2) as i64;
                 own.1.count += times as i64;
             }
         }

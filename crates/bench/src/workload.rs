@@ -30,7 +30,8 @@ const TENANT_DRIFT_APART: f64 = 4e6;
 const TENANT_STRIDE: u64 = 27;
 
 /// A longer history has the same banks, accounts and amounts again, under new references. So whoever loads a
-/// range of its keys need not make up all of it.
+/// range of its keys need not make up all of it. Every other period pays the other way, since the busiest account pays
+/// more than it gets.
 pub(crate) const HISTORY_PERIOD: u64 = if cfg!(test) { 1 << 18 } else { 1 << 27 };
 
 pub(crate) const SEQUENCE_BITS: u32 = 34;
@@ -227,7 +228,11 @@ impl Workload {
         let is_past = serial == Serial::of_history(serial.sequence);
         if is_past && serial.sequence >= HISTORY_PERIOD {
             let original = self.transfer(Serial::of_history(serial.sequence % HISTORY_PERIOD));
-            return Transfer { reference, ..original };
+            let mut repeated = Transfer { reference, ..original };
+            if serial.sequence / HISTORY_PERIOD % 2 == 1 {
+                std::mem::swap(&mut repeated.payer, &mut repeated.payee);
+            }
+            return repeated;
         }
         let random = &mut SmallRng::seed_from_u64(reference as u64);
         let traffic = if is_past { Traffic::default() } else { self.traffic };
@@ -345,6 +350,16 @@ mod tests {
             let serial = Serial { series, worker, sequence };
             assert_eq!(Serial::of_reference(serial.reference()), serial);
         }
+    }
+
+    #[test]
+    fn no_balance_drifts_over_the_periods_of_a_history() {
+        let (workload, mut gains) = (Workload::new(Case::Banks, 1000), vec![0; 1001]);
+        for sequence in 0..2 * HISTORY_PERIOD {
+            let postings = workload.transfer(Serial::of_history(sequence)).postings();
+            postings.into_iter().for_each(|(account, gain)| gains[account as usize] += gain);
+        }
+        assert_eq!(gains, [0; 1001]);
     }
 
     #[test]
