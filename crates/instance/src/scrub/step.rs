@@ -71,8 +71,13 @@ impl Worker {
                 self.pages.tidy_stranded_redo().await?;
                 self.scrub_records(file, bytes).await
             }
+            // Marks are repaired with their pages too, but most have none yet.
+            Ok(Role::Witness) => {
+                self.pages.check_sheets(blocks, true).await?;
+                Ok(Findings::default())
+            }
             // They are read and repaired with the pages.
-            Ok(Role::Witness | Role::OffloadedPages) => Ok(Findings::default()),
+            Ok(Role::OffloadedPages) => Ok(Findings::default()),
             // Every pass rewrites the one, and the other's blocks matter only for a moment.
             Ok(Role::ScrubBookmark) => Ok(Findings::default()),
             Ok(Role::Stream) => self.scrub_records(file, bytes).await,

@@ -5,7 +5,8 @@ use conclave_instance::admin::Session;
 use conclave_instance::check::CheckReport;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Instance, trust_damaged_marks};
-use conclave_simulator::simulate;
+use conclave_runtime::Bug;
+use conclave_simulator::{World, catch_bug, simulate};
 use conclave_types::NodeId;
 
 use crate::archive_rules::{run, start};
@@ -49,6 +50,36 @@ fn a_check_reports_marks_that_have_rotted_or_were_dropped_on_one_disk() {
         assert!(repaired.sound && (!is_rot || repaired.problems.len() == 1), "{repaired:?}");
         assert_eq!(check(cluster, false).await.problems, []);
     });
+}
+
+/// The data file grows into them only after the repair, which is a scrub if the seed is odd.
+async fn rot_marks_before_their_pages_exist(world: World) {
+    let cluster = &start(&world, 1, |_| {}).await;
+    write_a_page(cluster).await;
+    let (sheets, pages) = (sheets_on(cluster, 1), cluster.stack(1).unwrap().pages.clone());
+    sheets.iter().for_each(|(at, _)| cluster.drive(1).poke(*at, b"rot"));
+    match world.seed() % 2 {
+        0 => assert!(check(cluster, true).await.sound),
+        _ => drop(crate::upkeep::scrub(cluster).await),
+    }
+    let before = check(cluster, false).await;
+    pages.ensure_capacity(before.pages + 2 * conclave_pages::SHEET_PAGES).await.unwrap();
+    assert_eq!(check(cluster, false).await.problems, [], "after growth from {before:?}");
+}
+
+#[test]
+fn marks_that_rot_before_their_pages_exist_are_repaired() {
+    simulate(0..4, rot_marks_before_their_pages_exist);
+}
+
+#[test]
+fn a_repair_that_passes_over_unused_marks_is_caught() {
+    for seeds in [[0, 2], [1, 3]] {
+        let bug = Bug("UnusedMarksAreNotChecked");
+        let failure = catch_bug(bug, seeds, rot_marks_before_their_pages_exist);
+        assert!(failure.contains("blocks of marks have a damaged or old copy"), "{failure}");
+        assert!(failure.contains("problems: []"), "it showed before the growth: {failure}");
+    }
 }
 
 /// One commit is only in the log. With an odd seed an instance has first tried to start, and set that redo aside.

@@ -84,7 +84,7 @@ async fn check(cluster: &SimulatedCluster, repair: bool) -> CheckReport {
     attach(cluster).await.check(repair).await.unwrap()
 }
 
-async fn scrub(cluster: &SimulatedCluster) -> Pass {
+pub async fn scrub(cluster: &SimulatedCluster) -> Pass {
     let order = |order| (1..=2).find_map(|id| cluster.stack(id)?.scrubber.order(order));
     cluster.world.until(PATIENCE, || order(Order::Look).is_some()).await;
     order(Order::Run { bytes_per_second: 1 << 30 });

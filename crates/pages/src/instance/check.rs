@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_redo::Flaws as RingFlaws;
+use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::NodeId;
 use futures::{StreamExt, stream};
@@ -20,6 +21,7 @@ use crate::stored::StoredPage;
 use crate::witness::{Mark, Marks, SHEET_PAGES};
 
 const READ_PAGES: u64 = 256;
+const READ_SHEETS: u64 = 64;
 const READS_IN_FLIGHT: usize = 16;
 /// How long a scrub gives a write to end, before it takes copies that differ for damage.
 const WRITE_PATIENCE: Duration = Duration::from_millis(250);
@@ -238,10 +240,38 @@ impl Pages {
                 report.note(Problem { page, flaw, is_repaired });
             }
         }
+        report.bad_sheets +=
+            self.check_sheets(count.div_ceil(SHEET_PAGES)..u64::MAX, repair).await?;
         if repair {
             self.tidy_stranded_redo().await?;
         }
         Ok(report)
+    }
+
+    /// Counts the blocks of the witness among `sheets` that have a damaged copy. It needs none of their pages,
+    /// so it also serves for those that the data file has yet to grow into. One in doubt is left as it is.
+    pub async fn check_sheets(&self, sheets: Range<u64>, repair: bool) -> Result<u64, Error> {
+        if self.0.context.runtime.planted(Bug("UnusedMarksAreNotChecked")) {
+            return Ok(0);
+        }
+        let (witness, mut damaged) = (self.0.file.witness(), 0);
+        let end = sheets.end.min(witness.sheet_count().await?);
+        for first in (sheets.start..end).step_by(READ_SHEETS as usize) {
+            let pages = first * SHEET_PAGES..end.min(first + READ_SHEETS) * SHEET_PAGES;
+            let testimony = witness.read(pages.clone(), Priority::Background).await?;
+            let is_repairable = |&first: &u64| {
+                testimony.has_bad_copy(PageId(first), Version(0))
+                    && !(first..first + SHEET_PAGES)
+                        .any(|it| testimony.mark(PageId(it)).is_in_doubt())
+            };
+            let firsts = pages.step_by(SHEET_PAGES as usize).filter(is_repairable);
+            let marks = Marks::from_iter(firsts.map(|page| (PageId(page), Mark::default())));
+            damaged += marks.len() as u64;
+            if repair && !marks.is_empty() {
+                witness.record(&marks).await?;
+            }
+        }
+        Ok(damaged)
     }
 
     pub async fn has_marks_in_doubt(&self) -> Result<bool, Error> {

@@ -130,6 +130,11 @@ impl Witness {
         Ok(Testimony(numbers.zip(heard).map(|(number, heard)| Sheet::new(number, heard)).collect()))
     }
 
+    /// How many sheets there are. Most are for pages that the data file does not have yet.
+    pub async fn sheet_count(&self) -> Result<u64, conclave_storage::Error> {
+        Ok(self.file.refresh().await? / BLOCK_SIZE as u64)
+    }
+
     /// Lets storage ask which copies in `data` are the marked ones.
     pub fn speak_for(&self, data: &File) {
         let witness = self.clone();
