@@ -304,6 +304,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Where the time goes](checks/where-the-time-goes.md)
 - [A terabyte](checks/a-terabyte.md)
 - [Ten ledgers beside 0.5.0 and PostgreSQL](checks/ledgers-beside-0.5.0.md)
+- [Hot rows, open transactions and a history, timed beside 0.5.0](checks/hot-rows-and-a-history-beside-0.5.0.md)
 - [An independent review of crowds, and of masters that move](checks/review-of-crowds-and-moving-masters.md)
 - [Exceptions in the documents that contradict the customer](checks/exceptions-to-the-promises.md)
 - [An independent review of the SQL layer](checks/review-of-sql.md)
