@@ -6,7 +6,7 @@ It was traced with `top` on 8 instances and 12 hosts of disks, and then on 24 an
 | cause | how it showed | change | gain |
 |---|---|---|---|
 | Each new file of runs was zeroed and stamped in the control node's turn, and both wait for the slowest of all disks. | All 64 `COPY`s stood at the same row, give or take 2%. | Runs reserve their extents, as large growths already did. Only the record takes its turn. | 6.8 to 22 million rows a second, on the same machines |
-| Before its commit, a load asked a leaf about each 128 KiB of its keys, unless that leaf had no entry at all from there on. | `catching up` for 70 to 150 s | It skips to the leaf's next entry. | a few seconds |
+| Before its commit, a load asked a leaf about each 128 KiB of its keys, unless that leaf had no entry at all from there on. | `catching up` for 70 to 150 s | It skips to the leaf's next entry. | not measured by itself |
 | A `COPY` that began while another was committing counted its wait as a lost run. It then kept all other loads out for as long as its client sent rows. | 189 of 192 waited for one, and the load never recovered. | Such a wait does not count. | The terabyte could not be loaded before. |
 | The bench gave each connection one slice of a pass, and waited for all. | Five instances idled while three starved ones finished. | A free connection takes the next slice, also of the next pass. | not measured by itself |
 | A scan has one read of 128 KiB in flight for each layer. | read, not measured | After 64 reads of a layer it reads 512 KiB. A load looks up 2 MiB of its keys at a time, not 0.5. | not measured by itself |
