@@ -303,6 +303,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [What the whole suite found after the first work on speed](checks/what-the-whole-suite-found-0.6.0.md)
 - [Where the time goes](checks/where-the-time-goes.md)
 - [A terabyte](checks/a-terabyte.md)
+- [The waits in the audits of 0.1.0](checks/waits-of-0.1.0.md)
 - [Ten ledgers beside 0.5.0 and PostgreSQL](checks/ledgers-beside-0.5.0.md)
 - [Hot rows, open transactions and a history, timed beside 0.5.0](checks/hot-rows-and-a-history-beside-0.5.0.md)
 - [An independent review of crowds, and of masters that move](checks/review-of-crowds-and-moving-masters.md)
