@@ -3,7 +3,7 @@
 # Run it after a change of the compiler, the version, a dependency or a hot path. A stale profile only costs speed.
 # It needs the llvm-profdata of the compiler's LLVM (`rustc -vV`), such as Debian's llvm-22, and psql.
 #
-# uuid.sql, legs.sql, wallets.sql and other people's ledgers stay out of the mix, to show whether the gain carries over.
+# uuid.sql, legs.sql, wallets.sql and the ledgers in held-back/ stay out of the mix, to show whether the gain carries over.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 llvm=$(rustc -vV | sed -n -E 's/^LLVM version: ([0-9]+).*/\1/p')
@@ -54,6 +54,16 @@ for ledger in dated functions keys serial text triggers wide with; do
     bench "--accounts 50000 --ledger workload/ledgers/$ledger.sql" "$calls --duration 4s"
     end
 done
+
+for ledger in workload/ledgers/tuning/*.sql; do
+    begin
+    bench "--case banks --rising-keys --ledger $ledger" "$calls $short" "$pipelines --duration 2s"
+    end
+done
+
+begin
+bench '--case even --accounts 100000' '--connections 48 --form interactive --duration 8s'
+end
 
 begin
 eval "$("$conclave" env)"
