@@ -4,6 +4,7 @@ use std::ffi::OsString;
 
 use conclave_fixtures::Fixture;
 use conclave_testbed::{Options, Testbed};
+use conclave_types::Level;
 
 use crate::{PROGRAM, assert_whole, launch_all};
 
@@ -18,7 +19,8 @@ fn assert_restores(release: &'static str, recorded: &str, choice: &[&str]) {
         cluster.succeed(arguments.into_iter().chain(choice.iter().map(OsString::from)));
     }
     launch_all(&cluster);
-    assert_eq!(cluster.status().level, Some(conclave_types::Level::OLDEST));
+    let level = if release == "0.6.0" { Level::V0_6 } else { Level::OLDEST };
+    assert_eq!(cluster.status().level, Some(level));
     assert_whole(&cluster, &fixture, recorded);
 }
 
@@ -95,6 +97,18 @@ fn the_archive_of_0_5_leads_to_its_end_and_to_a_moment_on_the_way() {
     assert_restores("0.5.0", "clean", &[]);
     assert_restores("0.5.0", "clean", &["--to-time=latest"]);
     assert_restores("0.5.0", "midway", &["--to-time", &Fixture::midway("0.5.0")]);
+}
+
+#[test]
+fn an_encrypted_incremental_backup_of_0_6_restores_whole() {
+    assert_restores("0.6.0", "backup", &["--number=2"]);
+    assert_restores("0.6.0", "backup-1", &["--number=1"]);
+}
+
+#[test]
+fn the_archive_of_0_6_leads_to_its_end_and_to_a_moment_on_the_way() {
+    assert_restores("0.6.0", "clean", &[]);
+    assert_restores("0.6.0", "midway", &["--to-time", &Fixture::midway("0.6.0")]);
 }
 
 #[test]

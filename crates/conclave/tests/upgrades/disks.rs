@@ -17,13 +17,13 @@ fn adopt(name: &str) -> (Fixture, Testbed) {
     adopt_from("20d960c", name)
 }
 
-fn adopt_from(release: &'static str, name: &str) -> (Fixture, Testbed) {
+pub fn adopt_from(release: &'static str, name: &str) -> (Fixture, Testbed) {
     let fixture = Fixture::unpack(release, name);
     let cluster = Testbed::adopt(PROGRAM, &fixture.path("cluster"));
     (fixture, cluster)
 }
 
-fn assert_opens_whole(cluster: &Testbed, fixture: &Fixture, name: &str) {
+pub fn assert_opens_whole(cluster: &Testbed, fixture: &Fixture, name: &str) {
     launch_all(cluster);
     for (name, contents) in plain_files() {
         let read = || cluster.run(["fs", "read", name, "0", &contents.len().to_string()], &[]);
@@ -272,19 +272,37 @@ fn the_disks_of_0_5_are_whole_once_finalized() {
     assert_whole_once_finalized("0.5.0");
 }
 
+fn assert_open_as_they_are(release: &'static str, level: Level) {
+    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
+        let (fixture, cluster) = adopt_from(release, name);
+        assert_opens_whole(&cluster, &fixture, answers);
+        assert_eq!(cluster.status().level, Some(level));
+    }
+}
+
+fn assert_move_goes_on(release: &'static str) {
+    let (fixture, cluster) = adopt_from(release, "moving");
+    launch_all(&cluster);
+    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
+    assert_whole(&cluster, &fixture, "moved");
+}
+
 #[test]
 fn the_disks_of_0_5_open_as_they_are() {
-    for (name, answers) in [("clean", "clean"), ("killed", "recovered")] {
-        let (fixture, cluster) = adopt_from("0.5.0", name);
-        assert_opens_whole(&cluster, &fixture, answers);
-        assert_eq!(cluster.status().level, Some(Level::OLDEST));
-    }
+    assert_open_as_they_are("0.5.0", Level::OLDEST);
 }
 
 #[test]
 fn a_move_that_0_5_began_is_finished() {
-    let (fixture, cluster) = adopt_from("0.5.0", "moving");
-    launch_all(&cluster);
-    cluster.succeed(["disks", "remove", "2", "--rate", "1GiB"]);
-    assert_whole(&cluster, &fixture, "moved");
+    assert_move_goes_on("0.5.0");
+}
+
+#[test]
+fn the_disks_of_0_6_open_as_they_are() {
+    assert_open_as_they_are("0.6.0", Level::V0_6);
+}
+
+#[test]
+fn a_move_that_0_6_began_is_finished() {
+    assert_move_goes_on("0.6.0");
 }

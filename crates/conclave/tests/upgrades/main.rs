@@ -4,6 +4,7 @@ mod backups;
 mod disks;
 mod former_meanings;
 mod readers;
+mod troubled;
 
 use std::fs::{self, File};
 
@@ -47,4 +48,18 @@ fn launch_all(cluster: &Testbed) {
     let all = [cluster.disks(), cluster.instances()].concat();
     all.into_iter().filter(|&it| cluster.pid(it).is_none()).for_each(|it| cluster.launch(it));
     cluster.await_all_serving();
+}
+
+/// Those of `words` that the slot and publication `vouchers` have yet to send, in the feed's order.
+fn words_in_feed<'a>(cluster: &Testbed, words: &[&'a str]) -> Vec<&'a str> {
+    let end = run_script(cluster, "SELECT pg_current_wal_lsn()");
+    let mut client = cluster.client("pg_recvlogical", 1);
+    client.args(["--dbname=conclave", "--slot=vouchers", "--start", "--no-loop", "--file=-"]);
+    client.args(["-o", "proto_version=1", "-o", "publication_names=vouchers"]);
+    let output = client.args(["--endpos", end.trim()]).output().unwrap();
+    let feed = String::from_utf8_lossy(&output.stdout);
+    let places = |&word: &&'a str| feed.match_indices(word).map(move |(place, _)| (place, word));
+    let mut sent = Vec::from_iter(words.iter().flat_map(places));
+    sent.sort_unstable();
+    sent.into_iter().map(|(_, word)| word).collect()
 }

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use conclave_fixtures::Fixture;
 use conclave_testbed::{Options, Testbed};
 
-use crate::{PROGRAM, assert_whole, launch_all, run_script};
+use crate::{PROGRAM, assert_whole, launch_all, run_script, words_in_feed};
 
 const CALLS: &str = "SELECT hashtext('a') = 7, bucket() = 7";
 
@@ -93,21 +93,7 @@ fn a_slot_and_a_standby_of_level_4_go_on_without_a_gap() {
         ("SELECT name FROM vouchers ORDER BY xid", ["first", "second", "third", "fourth", "fifth"]);
     assert_eq!(Vec::from_iter(run_script(first, all).lines()), names);
 
-    let end = run_script(first, "SELECT pg_current_wal_lsn()");
-    let mut client = first.client("pg_recvlogical", 1);
-    client.args(["--dbname=conclave", "--slot=vouchers", "--start", "--no-loop", "--file=-"]);
-    client.args([
-        "-o",
-        "proto_version=1",
-        "-o",
-        "publication_names=vouchers",
-        "--endpos",
-        end.trim(),
-    ]);
-    let feed = String::from_utf8_lossy(&client.output().unwrap().stdout).into_owned();
-    let mut sent = Vec::from_iter(names.iter().flat_map(|name| feed.match_indices(name)));
-    sent.sort_unstable();
-    assert_eq!(Vec::from_iter(sent.iter().map(|(_, name)| *name)), names[1..]);
+    assert_eq!(words_in_feed(first, &names), names[1..]);
 
     second.standby_command("switchover", first).unwrap();
     assert_eq!(Vec::from_iter(run_script(second, all).lines()), names);
