@@ -1132,3 +1132,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of owners, groups and privileges](checks/review-of-roles.md)
 - [An independent review of speculative reads](checks/review-of-speculative-reads.md)
 - [An independent review of `pg_xact_status`, audit lines and the last wrong answers](checks/review-of-outcomes-and-audit-lines.md)
+- [A newcomer and the manual](checks/a-newcomer-and-the-manual.md)
