@@ -3,9 +3,11 @@
 //! The members answer at different moments, so one survey may show a cycle that never was. It counts only
 //! once the next ones show the very same waits. Each waiter looks for itself, and gives way only if it has the
 //! highest rank in the cycle: first those who wait only for their turn, last those who wait for rows, and then by pid.
+//! Of several cycles it follows that of the oldest waits, so one who keeps beginning anew cannot hide a lasting one.
 
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -39,6 +41,9 @@ struct Waiter {
     is_for_turn: bool,
     #[serde(skip)]
     place: Place,
+    /// How many of this instance's earlier surveys in a row have shown this wait.
+    #[serde(skip)]
+    age: u64,
 }
 
 /// What members tell of each wait.
@@ -87,6 +92,7 @@ impl Waits {
                 is_at_origin: it.is_at_origin,
                 rivals_at_hubs: it.rivals_at_hubs.into_iter().map(Pid::of).collect(),
             },
+            age: 0,
         });
         let mut waits = Self { waiters: at_master.collect(), ..Self::default() };
         for activity in listed.iter().filter_map(Weak::upgrade) {
@@ -96,9 +102,17 @@ impl Waits {
                 waits.holders.extend(state.table_lock.map(|token| (token, pid)));
             }
             if let Some(blockage @ Blockage::Table(_)) = state.blockage {
-                let (rivals, is_for_turn) = Default::default();
+                let (rivals, is_for_turn, age) = Default::default();
                 let place = Place { is_at_origin: true, ..Place::default() };
-                waits.waiters.push(Waiter { pid, number, blockage, rivals, is_for_turn, place });
+                waits.waiters.push(Waiter {
+                    pid,
+                    number,
+                    blockage,
+                    rivals,
+                    is_for_turn,
+                    place,
+                    age,
+                });
             }
         }
         waits
@@ -114,13 +128,16 @@ impl Waits {
     }
 }
 
-fn connect(all: Vec<Waits>) -> Graph {
+fn connect(all: Vec<Waits>, earlier: Option<&Graph>) -> Graph {
     let holders = BTreeMap::from_iter(all.iter().flat_map(|waits| waits.holders.iter().copied()));
     let mut graph = Graph::new();
     for mut waiter in all.into_iter().flat_map(|waits| waits.waiters) {
         if let Blockage::Table(token) = waiter.blockage {
             waiter.rivals = Vec::from_iter(holders.get(&token).copied());
         }
+        let same =
+            earlier.and_then(|it| it.get(&waiter.pid)).filter(|it| it.number == waiter.number);
+        waiter.age = same.map_or(0, |it| it.age + 1);
         graph.insert(waiter.pid, waiter);
     }
     graph
@@ -134,8 +151,8 @@ fn cycle_in(graph: &Graph, me: Pid, is_mine: bool, has_leftovers: bool) -> Optio
     let rank = |it: &Waiter| (it.is_for_turn, !waits_for_row(it), it.pid);
     let own @ (is_of_turns, ..) = rank(graph.get(&me)?);
     let leaves_it_to_me = |other: &&Waiter| !is_mine || is_of_turns || rank(other) < own;
-    let (mut reached_from, mut next) = (BTreeMap::new(), VecDeque::from([me]));
-    while let Some(pid) = next.pop_front() {
+    let (mut reached_from, mut next) = (BTreeMap::new(), BinaryHeap::from([(0, Reverse(0), me)]));
+    while let Some((_, _, pid)) = next.pop() {
         let Waiter { rivals, place, .. } = &graph[&pid];
         let is_leftover = |rival| {
             place.rivals_at_hubs.contains(rival)
@@ -149,11 +166,11 @@ fn cycle_in(graph: &Graph, me: Pid, is_mine: bool, has_leftovers: bool) -> Optio
                 let waits = path.map(|pid| (pid, graph[&pid].number)).collect();
                 return Some(Cycle { waits, is_mine, is_of_turns, has_leftovers });
             }
-            if graph.get(rival).filter(leaves_it_to_me).is_some()
+            if let Some(waiter) = graph.get(rival).filter(leaves_it_to_me)
                 && let Entry::Vacant(new) = reached_from.entry(*rival)
             {
                 new.insert(pid);
-                next.push_back(*rival);
+                next.push((waiter.age, Reverse(reached_from.len()), *rival));
             }
         }
     }
@@ -167,7 +184,8 @@ pub async fn find_cycle(engine: &Engine, me: Pid) -> Option<Cycle> {
         Some((begun, graph)) if *begun + FRESHNESS > asked_at => graph.clone(),
         _ => {
             let begun = engine.runtime().now();
-            last.insert((begun, Arc::new(connect(survey::waits(engine).await)))).1.clone()
+            let graph = connect(survey::waits(engine).await, last.as_ref().map(|(_, it)| &**it));
+            last.insert((begun, Arc::new(graph))).1.clone()
         }
     };
     drop(last);

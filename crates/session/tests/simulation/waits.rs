@@ -81,8 +81,8 @@ fn one_who_can_let_go_unseen_gives_way_also_in_a_cycle_that_no_master_sees() {
     catch_bug_by(Bug("SurveysIgnoreWhoCanGiveWay"), &["40P01"], 0..4, test);
 }
 
-/// The whole transaction is in two such cycles. Its surveys show the first, in which a session keeps beginning a new wait.
-async fn meet_in_a_lasting_and_a_changing_cycle(world: World) {
+/// The whole transaction is in such a cycle, in which a session keeps beginning a new wait. It may be in a lasting one too.
+async fn meet_in_a_changing_cycle(world: World, has_lasting_one: bool) {
     let (cluster, _, _) = pair(&world).await;
     let mut restless = connect(&cluster, 1).await;
     let mut b = connect(&cluster, 1).await;
@@ -91,7 +91,8 @@ async fn meet_in_a_lasting_and_a_changing_cycle(world: World) {
     a.run(TABLES).await;
     restless.run("SET lock_timeout = 250").await;
     restless.run("BEGIN; SELECT FROM rows WHERE id = 1 FOR SHARE; SAVEPOINT s").await;
-    a.run("BEGIN; SELECT FROM rows WHERE id = 1 FOR SHARE").await;
+    a.run(if has_lasting_one { "BEGIN; SELECT FROM rows WHERE id = 1 FOR SHARE" } else { "BEGIN" })
+        .await;
     b.run("SELECT pg_advisory_lock(1)").await;
     b.run("BEGIN; LOCK u").await;
     let of_whole = "DO 'BEGIN PERFORM pg_advisory_xact_lock(2); PERFORM pg_sleep(0.05);
@@ -119,14 +120,51 @@ async fn meet_in_a_lasting_and_a_changing_cycle(world: World) {
 
 #[test]
 fn it_gives_way_also_if_each_survey_shows_another_cycle() {
-    let test = meet_in_a_lasting_and_a_changing_cycle;
-    simulate(0..8, test).assert_reached(&["sql: gave way in a cycle that no master saw"]);
+    let probes = ["sql: gave way in a cycle that no master saw"];
+    simulate(0..8, |world| meet_in_a_changing_cycle(world, true)).assert_reached(&probes);
+    let test = |world| meet_in_a_changing_cycle(world, false);
+    simulate(0..8, test).assert_reached(&probes);
     catch_bug_by(
         Bug("GivesWayOnlyInTheSameCycle"),
         &["40P01", "nobody has given way"],
         0..16,
         test,
     );
+}
+
+/// The victim is in two cycles that no master sees. In the first a session keeps beginning a new wait.
+async fn meet_in_a_deadlock_beside_a_restless_waiter(world: World) {
+    let (cluster, _, _) = pair(&world).await;
+    let mut restless = connect(&cluster, 1).await;
+    let mut a = connect(&cluster, 1).await;
+    let mut victim = connect(&cluster, 1 + world.seed() as u16 % 2).await;
+    let patience = [250, 700][world.seed() as usize / 2 % 2];
+    restless.run(&format!("SET lock_timeout = {patience}")).await;
+    restless.run("SELECT pg_advisory_lock_shared(1)").await;
+    a.run("SELECT pg_advisory_lock_shared(1)").await;
+    victim.run("SELECT pg_advisory_lock(2)").await;
+    let wait = async |client: &mut Connection, text| {
+        let outcome = later(&world, 100, client, text).await;
+        client.run("SELECT pg_advisory_unlock_all()").await;
+        outcome.err()
+    };
+    let of_restless = async {
+        let mut waited = 0;
+        while restless.query("SELECT pg_advisory_xact_lock_shared(2)").await.is_err() {
+            waited += patience;
+            assert!(waited < 3000, "nobody has got 40P01 within three seconds");
+        }
+        restless.run("SELECT pg_advisory_unlock_all()").await;
+    };
+    let of_a = wait(&mut a, "SELECT pg_advisory_xact_lock_shared(2)");
+    let of_victim = wait(&mut victim, "SELECT pg_advisory_xact_lock(1)");
+    let (of_a, of_victim, ()) = join3(of_a, of_victim, of_restless).await;
+    assert_eq!(Vec::from_iter(of_a.into_iter().chain(of_victim)), ["40P01"]);
+}
+
+#[test]
+fn a_deadlock_is_found_although_another_session_keeps_beginning_to_wait() {
+    simulate(0..8, meet_in_a_deadlock_beside_a_restless_waiter);
 }
 
 #[test]
