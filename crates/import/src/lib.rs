@@ -12,6 +12,7 @@
 //! - Triggers and foreign keys do not exist until the switch, so nothing acts twice.
 //! - The switch commits only after a comparison, and after all that the fenced source has committed.
 //!   The fence is opened only by the holder of the source's lock, who knows that it has not.
+//!   The source is told of the switch before the user is, so a cluster that has gone back cannot open it.
 //! - A user's name gets into SQL only as the source has quoted it, and a value only as data.
 
 #![allow(clippy::disallowed_methods, reason = "it needs a real PostgreSQL, so is never simulated")]
@@ -139,6 +140,11 @@ impl Import {
         require_same_source(&mut source, &mut target)?;
         source::lock(&mut source, &name)?;
         let state = State::claim(&mut target, &self.owner)?;
+        match state.phase.as_str() {
+            "moving" | "abandoned" => source::require_unsealed(&mut source, &name)?,
+            "switched" => source::seal_fence(&mut source, &name)?,
+            _ => {}
+        }
         let mut attempt = Attempt { import: self, source, target, state };
         match (attempt.state.phase.as_str(), self.options.abandon) {
             ("moving" | "abandoned", true) => return attempt.abandon(),

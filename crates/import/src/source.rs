@@ -3,6 +3,7 @@
 //! The fence is a trigger on every table. They share one function, so that replacing it stops all
 //! writers at once, and takes no lock on a table. Only a subscription passes, for the way back.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,8 @@ use crate::state::Lsn;
 /// A transaction that has written, and is still open so long after the fence was closed, is ended.
 const GRACE: Duration = Duration::from_secs(1);
 const POLL_PERIOD: Duration = Duration::from_millis(10);
+/// The comment on the fence's schema, once the switch has committed.
+const SEAL: &str = "This database has moved.";
 
 pub fn identity(source: &mut Client) -> Result<String> {
     let [identity] = source.row(
@@ -60,6 +63,26 @@ fn define_fence(source: &mut Client, name: &str, body: &str) -> Result<()> {
     Ok(())
 }
 
+/// Notes in the source that the cluster may have taken writes. A backup of the cluster need not know that.
+pub fn seal_fence(source: &mut Client, name: &str) -> Result<()> {
+    // Its owner may have removed the fence by now.
+    source
+        .query(&format!("CREATE SCHEMA IF NOT EXISTS {name}; COMMENT ON SCHEMA {name} IS '{SEAL}'"))
+        .map(drop)
+}
+
+pub fn require_unsealed(source: &mut Client, name: &str) -> Result<()> {
+    let sealed = format!(
+        "SELECT 1 FROM pg_namespace WHERE nspname = '{name}' AND obj_description(oid, 'pg_namespace') = '{SEAL}'"
+    );
+    ensure!(
+        source.query(&sealed)?.rows.is_empty(),
+        "the database has moved already, and this cluster is from before the switch. Restore a later \
+         moment. To let the source take writes again, run DROP SCHEMA {name} CASCADE there"
+    );
+    Ok(())
+}
+
 pub fn open_fence(source: &mut Client, name: &str) -> Result<()> {
     define_fence(source, name, "RETURN NULL")
 }
@@ -67,21 +90,25 @@ pub fn open_fence(source: &mut Client, name: &str) -> Result<()> {
 /// Each trigger waits for its table's open writers, and new ones wait behind it. So it soon gives
 /// way, but only after the second that it takes to have an autovacuum cancelled.
 pub fn build_fence(source: &mut Client, name: &str, tables: &[Table]) -> Result<()> {
-    for Table { name: table, oid, .. } in tables {
-        let exists = format!(
-            "SELECT 1 FROM pg_trigger WHERE tgrelid = {oid} AND tgname = '{name}' AND tgenabled = 'A'"
-        );
-        if source.query(&exists)?.rows.is_empty() {
-            let made = source.query(&format!(
-                "SET LOCAL lock_timeout = '1500ms';
-                CREATE OR REPLACE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {table}
-                EXECUTE FUNCTION {name}.fence();
-                ALTER TABLE {table} ENABLE ALWAYS TRIGGER {name}"
-            ));
-            made.with_context(|| format!("a long transaction on {table} may hold up the switch"))?;
-        }
+    for table in unfenced(source, name, tables)? {
+        let made = source.query(&format!(
+            "SET LOCAL lock_timeout = '1500ms';
+            CREATE OR REPLACE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {table}
+            EXECUTE FUNCTION {name}.fence();
+            ALTER TABLE {table} ENABLE ALWAYS TRIGGER {name}"
+        ));
+        made.with_context(|| format!("a long transaction on {table} may hold up the switch"))?;
     }
     Ok(())
+}
+
+/// The names of the tables that lack their trigger, or have it disabled.
+fn unfenced<'a>(source: &mut Client, name: &str, tables: &'a [Table]) -> Result<Vec<&'a str>> {
+    let fenced =
+        format!("SELECT tgrelid FROM pg_trigger WHERE tgname = '{name}' AND tgenabled = 'A'");
+    let fenced = BTreeSet::from_iter(source.texts::<1>(&fenced)?.into_flattened());
+    let unfenced = tables.iter().filter(|it| !fenced.contains(&it.oid.to_string()));
+    Ok(unfenced.map(|it| it.name.as_str()).collect())
 }
 
 /// Once this has returned, no transaction can commit a change of these tables.
@@ -117,6 +144,8 @@ pub fn close_fence(
         }
         std::thread::sleep(POLL_PERIOD);
     }
+    let disabled = "a table's triggers were disabled meanwhile";
+    ensure!(unfenced(source, name, tables)?.is_empty(), Failure::transient(disabled));
     Ok(())
 }
 

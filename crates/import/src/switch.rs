@@ -42,6 +42,7 @@ pub fn run(
         return Err(error.context("the switch was not made"));
     }
     attempt.target.set_patience(PATIENCE);
+    source::seal_fence(&mut attempt.source, &name).context("the switch has committed")?;
     let seconds = start.elapsed().as_secs_f64();
     say(format_args!("Switched in {seconds:.2} s. Send the writers to Conclave now."));
     attempt.state.phase = "switched".into();

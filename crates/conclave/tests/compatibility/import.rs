@@ -353,6 +353,41 @@ fn a_switch_that_the_cluster_holds_up_lets_the_writers_go_on() {
     it.assert_equal();
 }
 
+/// The cluster's state is put back by hand, as a restore of an earlier backup would leave it.
+#[test]
+fn a_cluster_from_before_the_switch_does_not_let_the_writers_go_on() {
+    let it = Move::new(false, SMALL);
+    it.switch();
+    it.here("UPDATE conclave_import.state SET phase = 'moving'");
+    for flags in [&[][..], &["--switch"], &["--abandon"]] {
+        let mut running = it.start(flags);
+        assert_eq!(running.child.wait().unwrap().code(), Some(1));
+        let refusal = it.try_there("INSERT INTO t VALUES (3)").unwrap_err();
+        assert!(refusal.contains("this database has moved"), "{refusal}");
+        assert!(running.output().contains("from before the switch"));
+    }
+}
+
+#[test]
+fn a_table_whose_triggers_are_disabled_during_the_switch_is_fenced_again() {
+    let it = Move::new(false, SMALL);
+    // It undoes the first trigger that the fence gets, as a job of an owner could.
+    it.there(
+        "CREATE SCHEMA conclave_import_test; CREATE SEQUENCE conclave_import_test.turns;
+        CREATE FUNCTION conclave_import_test.disable() RETURNS event_trigger LANGUAGE plpgsql AS $$
+        BEGIN IF nextval('conclave_import_test.turns') = 1 THEN ALTER TABLE public.t DISABLE TRIGGER USER; END IF; END $$",
+    );
+    drop(it.follow());
+    it.there(
+        "CREATE EVENT TRIGGER disable ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+        EXECUTE FUNCTION conclave_import_test.disable()",
+    );
+    it.switch();
+    assert_eq!(it.there("SELECT is_called FROM conclave_import_test.turns"), "t");
+    let refusal = it.try_there("INSERT INTO t VALUES (3)").unwrap_err();
+    assert!(refusal.contains("this database has moved"), "{refusal}");
+}
+
 #[test]
 fn it_leaves_an_instance_that_has_fallen_silent() {
     let it = Move::new(false, SMALL);
