@@ -297,6 +297,31 @@ fn a_pass_knows_of_a_disk_that_left_and_returned_within_one_step() {
     });
 }
 
+#[test]
+fn damage_that_was_met_while_its_mirror_was_away_is_mended_when_that_returns() {
+    simulate(0..3, |world| async move {
+        let cluster = start(&world, 2, |_| {}).await;
+        let (drive, offset) = copies_of(&cluster, "plain", 0).await.remove(0);
+        let files = attach(&cluster).await.list().await.unwrap();
+        let plain = files.iter().find(|file| file.name == "plain").unwrap();
+        let mirror = plain.extents().next().unwrap()[1].disk;
+        let sound = drive.peek(offset, BLOCK_SIZE);
+        cluster.disk(mirror.0).kill();
+        let membership = cluster.stack(1).unwrap().pages.membership().clone();
+        world.until(PATIENCE, || !membership.view().is_online(mirror)).await;
+        drive.corrupt(offset);
+        let pass = scrub(&cluster).await;
+        assert!(pass.unrepairable > 0 && pass.missed_copies, "{pass:?}");
+        world.sleep(10 * SECOND).await;
+        assert_eq!(order(&cluster, Order::Look).await.last, Some(pass), "it began again in vain");
+        revive(&cluster).await;
+        let healed = until(&cluster, |scrub| scrub.unrepairable() == 0).await;
+        assert_eq!(drive.peek(offset, BLOCK_SIZE), sound);
+        world.sleep(10 * SECOND).await;
+        assert_eq!(order(&cluster, Order::Look).await, healed);
+    });
+}
+
 /// The disk cannot read its copy of a block, nor any of the places by which it is told from a failing device.
 async fn spoil_a_copy_and_the_probes(cluster: &SimulatedCluster, name: &str, block: u64) {
     let spoil = spoiler(cluster, name, block).await;

@@ -65,11 +65,29 @@ impl Worker {
             Some(age) => interval.saturating_sub(Duration::from_millis(age)),
             None => self.settings.first_after.min(interval),
         };
-        if self.runtime.timeout(rest, running).await.is_err() {
+        let is_due = tokio::select! {
+            biased;
+            outcome = self.runtime.timeout(rest, running) => outcome.is_err(),
+            Ok(()) = self.await_missed_copies() => true,
+        };
+        if is_due {
             let now = self.runtime.wall_clock();
             let is_idle = |scrub: &&mut Scrub| scrub.running.is_none();
             self.state.update(|state| state.as_mut().filter(is_idle).map(|it| it.begin(now, None)));
         }
+    }
+
+    /// Returns once all disks are online, if the last pass could not repair something and has left one out.
+    async fn await_missed_copies(&self) -> Result<(), conclave_cluster::Evicted> {
+        if !self.scrub().last.is_some_and(|pass| pass.unrepairable > 0 && pass.missed_copies) {
+            return std::future::pending().await;
+        }
+        self.runtime.sleep(self.settings.retry_pause).await;
+        let mut view = self.membership.view();
+        while !view.disks.keys().all(|disk| view.is_online(*disk)) {
+            view = self.membership.view_after(view.epoch).await?;
+        }
+        Ok(())
     }
 
     /// The list of files can be megabytes long, so one serves for many steps.
