@@ -650,6 +650,69 @@ fn a_types_name_is_a_cast_only_where_postgresql_has_such_a_function() {
 }
 
 #[test]
+fn no_cast_that_is_written_as_a_call_passes_for_a_missing_function() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE TYPE mood AS ENUM ('1'); CREATE TABLE pair (n int); CREATE DOMAIN price AS int",
+    );
+    let plain = "xid8 pg_catalog.xid8 regtype regrole regnamespace regproc cid tid xid refcursor";
+    let arrays = "_int4 _text _xid8 _xid pg_catalog._int8 _mood public._mood _price";
+    let mut calls = Vec::new();
+    for (names, value) in [(plain, "1"), (arrays, "{1}"), ("_pair", "{(1)}")] {
+        for name in names.split(' ') {
+            calls.extend(["", "::text"].map(|cast| format!("SELECT {name}('{value}'{cast})")));
+            calls.push(format!("SELECT * FROM {name}('{value}'::text)"));
+            calls.push(format!("SELECT '{value}'::{name} AS value"));
+        }
+    }
+    for sql in calls {
+        if !comparison.ours.query(&sql).is_refusal() {
+            comparison.statement(&sql);
+        }
+    }
+    for missing in
+        ["_nothing('{1}')", "xid8('1', '2')", "_int4()", "pair('(1)')", "'{1}'::_nothing"]
+    {
+        comparison.statement(&format!("SELECT {missing}"));
+    }
+    assert!(comparison.same >= 6, "a misspelling was refused");
+}
+
+#[test]
+fn each_mode_of_lock_needs_postgresqls_privileges() {
+    let mut comparison = Comparison::start();
+    comparison.statement(
+        "CREATE ROLE clerk; CREATE ROLE viewer; CREATE TABLE t (n int); CREATE VIEW open AS TABLE t;
+        CREATE VIEW lent AS TABLE t; ALTER VIEW lent OWNER TO viewer; CREATE VIEW above AS TABLE lent;
+        GRANT ALL ON lent, above TO clerk",
+    );
+    let weak = ["ACCESS SHARE", "ROW SHARE", "ROW EXCLUSIVE"];
+    let strong =
+        ["SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"];
+    let lock = |name: &str, mode: &str| format!("SET ROLE clerk; LOCK {name} IN {mode} MODE");
+    let writes = ["UPDATE", "DELETE", "TRUNCATE"];
+    let others = ["SELECT", "INSERT", "REFERENCES", "SELECT (n)", "UPDATE (n)", "SELECT, INSERT"];
+    for privilege in others.into_iter().chain(writes).chain(["SELECT, UPDATE"]) {
+        comparison.statement(&format!("GRANT {privilege} ON t TO clerk, viewer"));
+        let on_view = (!privilege.contains('(')).then_some("open");
+        if on_view.is_some() {
+            comparison.statement(&format!("GRANT {privilege} ON open TO clerk"));
+        }
+        let may_write = writes.iter().any(|it| privilege.ends_with(it));
+        let mut locks = Vec::new();
+        for name in ["t", "lent", "above"].into_iter().chain(on_view) {
+            locks.extend(weak.map(|mode| lock(name, mode)));
+        }
+        // Here only an owner may take the strong ones, as docs/roles.md says.
+        locks.extend(strong.iter().filter(|_| !may_write).map(|mode| lock("t", mode)));
+        for sql in locks {
+            comparison.statement(&format!("/* {privilege} */ {sql}; RESET ROLE"));
+        }
+        comparison.statement("REVOKE ALL ON t, open FROM clerk, viewer");
+    }
+}
+
+#[test]
 fn the_status_of_a_transaction_is_postgresqls() {
     let mut comparison = Comparison::start();
     comparison.statement("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (0)");

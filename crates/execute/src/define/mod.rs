@@ -231,19 +231,23 @@ impl Definer<'_, '_> {
     async fn lock(&mut self, names: &[String], mode: LockMode, waits: bool) -> Flow<()> {
         use Privilege::{Delete, Insert, Select, Truncate, Update};
         let (mut tables, is_weak) = (Vec::new(), mode <= LockMode::RowExclusive);
+        let sufficient: &[_] = match mode {
+            LockMode::AccessShare => &[Select],
+            LockMode::RowExclusive => &[Insert, Update, Delete, Truncate],
+            _ => &[Update, Delete, Truncate],
+        };
         for name in names {
             self.executor.authorize_naming(name)?;
             let relation = self.catalog().relation(name)?;
-            let to_read = (mode == LockMode::AccessShare).then_some(Select);
-            let sufficient = to_read.into_iter().chain([Insert, Update, Delete, Truncate]);
             sufficient
-                .map(|it| self.executor.authorize(relation, it))
+                .iter()
+                .map(|it| self.executor.authorize(relation, *it))
                 .reduce(Result::or)
                 .transpose()?;
             match relation {
                 Object::Table(table) => tables.push(table.clone()),
                 Object::View(view) if is_weak => {
-                    tables.extend(tables_of_view(self.catalog(), view)?)
+                    tables.extend(tables_of_view(self.catalog(), view, sufficient)?)
                 }
                 _ if is_weak => fail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\""),
                 _ => unsupported!("this mode of LOCK on anything but a table"),

@@ -3,9 +3,10 @@
 use conclave_syntax::ast::{
     Expr, ExprKind, FunctionCall, Privilege, TypeName, schema_of, unqualified,
 };
+use conclave_syntax::quote_identifier;
 use conclave_value::{
-    Cast, Coercion, DeclaredType, Function, NoChoice, Resolved, Result, SqlError, Type, Value,
-    choose_overload, is_aggregate, resolve_function,
+    Cast, Coercion, DeclaredType, Function, NoChoice, Resolved, Result, SqlError, SqlState, Type,
+    Value, choose_overload, is_aggregate, resolve_function,
 };
 
 use super::overloads::Candidate;
@@ -156,7 +157,25 @@ impl Binder<'_> {
         {
             return Ok(Called::Value(self.relation_named(arguments.remove(0))));
         }
-        self.function_of(call, arguments)
+        let is_unary = arguments.len() == 1;
+        self.function_of(call, arguments).map_err(|error| match error.state {
+            SqlState::UNDEFINED_FUNCTION if is_unary && self.names_rare_type(call) => {
+                SqlError::unsupported(format_args!("{} as a cast", unqualified(&call.name)))
+            }
+            _ => error,
+        })
+    }
+
+    /// Whether PostgreSQL may take the call for a cast, although [`Self::cast_named`] never does.
+    fn names_rare_type(&self, call: &FunctionCall) -> bool {
+        let name = unqualified(&call.name);
+        let is_refused = |error: SqlError| error.state == SqlState::FEATURE_NOT_SUPPORTED;
+        let own = TypeName::Named { name: call.name.clone(), is_array: false };
+        match conclave_syntax::parse_type(&quote_identifier(name)) {
+            Ok(TypeName::BuiltIn(it)) => it.base.element().is_some() || !is_cast_by_call(it.base),
+            Ok(_) => self.catalog.declared(&own).is_err_and(is_refused),
+            Err(error) => is_refused(error),
+        }
     }
 
     pub(super) fn function_of(
@@ -258,8 +277,7 @@ impl Binder<'_> {
             return None;
         };
         let target = match Type::from_internal_name(&call.name) {
-            Some(base) if base.is_pseudo() || base.is_reference() || base == Type::Xid8 => None,
-            Some(base) => Some(base.into()),
+            Some(base) => is_cast_by_call(base).then(|| base.into()),
             // Stored text has the schema of each of the user's types written in.
             None if call.is_built_in || (self.is_in_view && schema_of(&call.name).is_none()) => {
                 None
@@ -702,6 +720,10 @@ pub(super) fn refuse_named_arguments(call: &FunctionCall) -> Result<()> {
         unsupported!("naming the arguments of {}", call.name);
     }
     Ok(())
+}
+
+fn is_cast_by_call(to: Type) -> bool {
+    !to.is_pseudo() && !to.is_reference() && to != Type::Xid8
 }
 
 /// A cast that needs a function can be written as a call only if PostgreSQL has named that after the type.

@@ -51,7 +51,7 @@ pub(crate) use self::scope::is_system_column;
 use self::scope::{CommonTable, Names, Scope};
 use self::sources::Sources;
 pub use self::trace::*;
-use crate::catalog::{Catalog, Column, Object, Table, View};
+use crate::catalog::{Catalog, Column, Need, Object, Part, Table, View, permission_denied};
 use crate::plan::{
     Body, Expression, Modify, Moment, Node, Plan, Query, Slot, Uses, effort, optimize, prune,
 };
@@ -230,10 +230,22 @@ pub fn admit_default(catalog: &Catalog, text: &str, base: Type, context: &Contex
     require_plain_default(catalog, text, base)
 }
 
-/// The tables that a view reads, also through other views.
-pub fn tables_of_view(catalog: &Catalog, view: &View) -> Result<Vec<Arc<Table>>> {
+/// The tables that a view reads, also through other views. Each view's owner must have one of the `sufficient` privileges on what that names.
+pub fn tables_of_view(
+    catalog: &Catalog,
+    view: &View,
+    sufficient: &[ast::Privilege],
+) -> Result<Vec<Arc<Table>>> {
     let mut binder = Binder::new(catalog, Vec::new());
     binder.view(view)?;
+    for (owner, Need { object, .. }) in &binder.uses.rights.lent {
+        let rights = catalog.rights_of_owner(Some(owner));
+        if matches!(object, Object::Table(_) | Object::View(_))
+            && !sufficient.iter().any(|it| rights.cover(object, *it, Part::Whole))
+        {
+            return Err(permission_denied(object));
+        }
+    }
     Ok(binder.uses.tables)
 }
 

@@ -35,8 +35,9 @@ impl Binder<'_> {
             privilege,
             part,
         ) {
-            rights.forbidden.get_or_insert(need.object);
-        } else if let Some(owner) = &self.view_owner {
+            rights.forbidden.get_or_insert_with(|| need.object.clone());
+        }
+        if let Some(owner) = &self.view_owner {
             rights.lent.push((owner.clone(), need));
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use conclave_syntax::ast::{TEMPORARY, TypeName, qualified, schema_of, unqualified};
 use conclave_syntax::{NAME_LENGTH_MAX, Referent, quote_identifier};
-use conclave_value::{DeclaredType, Result, Type};
+use conclave_value::{DeclaredType, Result, SqlState, Type};
 
 use super::{Catalog, Column, KnownExtension, Object, Routine, Schema, Seniority};
 use crate::stop::{error, fail, unsupported};
@@ -349,8 +349,23 @@ impl Catalog {
             Ok(Object::Domain(domain)) => return Ok(domain.declared()),
             object => object.ok().and_then(Object::own_type),
         };
+        if base.is_none() && self.names_array(name) {
+            unsupported!("the name {} for the type of an array", unqualified(name));
+        }
         let base = if is_array { base.and_then(Type::array) } else { base };
         Ok(base.ok_or_else(|| error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"))?.into())
+    }
+
+    /// PostgreSQL names the type of an array after that of its elements, with an underscore before it.
+    fn names_array(&self, name: &str) -> bool {
+        let (schema, bare) = name.split_at(name.len() - unqualified(name).len());
+        bare.strip_prefix('_').is_some_and(|element| {
+            let is_built_in = conclave_syntax::parse_type(&quote_identifier(element))
+                .is_err_and(|it| it.state == SqlState::FEATURE_NOT_SUPPORTED);
+            let is_type = |it: &Object| matches!(it, Object::Domain(_)) || it.own_type().is_some();
+            is_built_in
+                || self.relation(&self.resolve(&format!("{schema}{element}"))).is_ok_and(is_type)
+        })
     }
 
     /// Whether the bare name finds it.

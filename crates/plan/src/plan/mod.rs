@@ -169,7 +169,7 @@ pub struct NeededRights {
     pub needs: Vec<Need>,
     /// What a view reads that its owner may not.
     pub forbidden: Option<Object>,
-    /// What views read by the grants of their owners, unless that is the administrator.
+    /// What views need of the grants of their owners, unless that is the administrator.
     pub lent: Vec<(String, Need)>,
 }
 
