@@ -158,10 +158,15 @@ impl Notes {
         self.has_table(tree, LockMode::Exclusive) || self.has_table(tree, LockMode::AccessExclusive)
     }
 
-    /// Shares the table's definition, unless it has a lock there for which every change of that waits.
+    /// Whether it has a lock on the table for which every change of the definition waits.
+    pub fn keeps_definition_of(&self, tree: TreeId) -> bool {
+        self.tables.iter().any(|it| it.0 == tree && it.1 != Some(LockMode::AccessShare))
+    }
+
+    /// Shares the table's definition, unless it keeps that already.
     pub fn add_definition(&mut self, tree: TreeId) {
         let mode = LockMode::AccessShare;
-        if !self.tables.iter().any(|it| it.0 == tree && it.1 != Some(mode)) {
+        if !self.keeps_definition_of(tree) {
             self.tables.push((tree, None, self.list.len()));
             self.list.push(Note { lock: Lock::definition(tree), mode, tenure: Tenure::Lasting });
         }

@@ -162,6 +162,15 @@ impl Locking<'_, '_> {
         Ok(())
     }
 
+    /// `ALTER TABLE` waits for that, and not for `ACCESS SHARE`. A report that has its snapshot, as `pg_dump` has by
+    /// then, cannot see the change, and must not keep writers waiting behind it.
+    fn must_lock_definition(&self, tree: TreeId) -> bool {
+        let work = &*self.executor.work;
+        let has_snapshot = work.attempt.has_queried && !work.is_read_committed();
+        let is_report = work.attempt.configuration.is_read_only && has_snapshot;
+        !is_report && !work.transaction.notes().keeps_definition_of(tree)
+    }
+
     async fn lock_named_table(
         &mut self,
         table: &Table,
@@ -173,8 +182,14 @@ impl Locking<'_, '_> {
         let was_free = waits
             || !self.executor.work.answers.is_replaying()
             || self.executor.work.locks.choices.was_taken(statement, &lock);
-        let taken =
-            if was_free { Box::pin(self.lock_now(lock.clone(), mode, waits)).await? } else { None };
+        let mut taken = was_free.then_some(Taken::Before);
+        if was_free && mode == LockMode::AccessShare && self.must_lock_definition(tree) {
+            taken = Box::pin(self.lock_now(Lock::definition(tree), mode, waits)).await?;
+        }
+        if let Some(first) = taken {
+            let second = Box::pin(self.lock_now(lock.clone(), mode, waits)).await?;
+            taken = second.map(|it| it.max(first));
+        }
         let Some(taken) = taken else {
             fail!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{}\"", table.name);
         };

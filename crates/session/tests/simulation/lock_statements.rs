@@ -211,6 +211,67 @@ fn truncate_and_drop_wait_for_open_writers_and_lockers() {
     }
 }
 
+const ALTERATIONS: [&str; 5] =
+    ["ADD more int", "DROP n", "RENAME n TO m", "ALTER n TYPE text USING n + 1", "RENAME TO u"];
+
+#[test]
+fn alter_table_waits_for_access_share_and_stops_no_writer_meanwhile() {
+    let openings = [
+        "BEGIN; LOCK t IN ACCESS SHARE MODE",
+        "BEGIN; LOCK t IN ACCESS SHARE MODE NOWAIT",
+        "BEGIN; SAVEPOINT s; LOCK t IN ROW SHARE MODE; ROLLBACK TO s; LOCK t IN ACCESS SHARE MODE",
+        "BEGIN READ ONLY; LOCK t IN ACCESS SHARE MODE",
+        "BEGIN READ ONLY ISOLATION LEVEL READ COMMITTED; SELECT 1; LOCK t IN ACCESS SHARE MODE",
+    ];
+    for (open, change) in openings.into_iter().flat_map(|it| ALTERATIONS.map(|own| (it, own))) {
+        simulate(0..1, move |world| async move {
+            let (cluster, mut a, mut b) = pair(&world).await;
+            let mut c = connect(&cluster, 1).await;
+            a.run(SETUP).await;
+            c.run("SET lock_timeout = 1000").await;
+            a.run(open).await;
+            b.run("CREATE INDEX ON t (id)").await;
+            let holder = async {
+                c.run("UPDATE t SET id = id").await;
+                let hasty = verdict(&mut c, "LOCK t IN ACCESS SHARE MODE NOWAIT").await;
+                assert_eq!(hasty, 'X', "{open}; {change}");
+                assert_eq!(a.run("SELECT *, n FROM t; COMMIT").await, "1|1|1", "{open}; {change}");
+            };
+            waits_for(&world, b.run(&format!("ALTER TABLE t {change}")), holder).await;
+        });
+    }
+}
+
+#[test]
+fn a_writer_gets_access_share_while_alter_table_waits_for_it() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run(&format!("BEGIN; {INSERT}")).await;
+        let writer = async {
+            a.run("LOCK t IN ACCESS SHARE MODE NOWAIT").await;
+            a.run("COMMIT").await
+        };
+        waits_for(&world, b.run("ALTER TABLE t ADD more int"), writer).await;
+    });
+}
+
+/// As `pg_dump` does.
+#[test]
+fn a_report_that_locks_after_its_first_query_holds_up_no_alter_table_and_sees_none() {
+    for change in ALTERATIONS {
+        simulate(0..1, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            a.run(SETUP).await;
+            a.run("BEGIN; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY").await;
+            a.run("SELECT count(*) FROM pg_class").await;
+            a.run("LOCK t IN ACCESS SHARE MODE").await;
+            b.run(&format!("SET lock_timeout = 1000; ALTER TABLE t {change}")).await;
+            assert_eq!(a.run("SELECT *, n FROM t; COMMIT").await, "1|1|1", "{change}");
+        });
+    }
+}
+
 #[test]
 fn an_insert_waits_for_an_open_truncate_and_outlives_it() {
     simulate(0..2, |world| async move {
