@@ -1133,3 +1133,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of speculative reads](checks/review-of-speculative-reads.md)
 - [An independent review of `pg_xact_status`, audit lines and the last wrong answers](checks/review-of-outcomes-and-audit-lines.md)
 - [A newcomer and the manual](checks/a-newcomer-and-the-manual.md)
+- [1200. A deadlock beside a restless waiter](decisions/1200-the-oldest-cycle.md)
+- [1201. What `ACCESS SHARE` holds up](decisions/1201-what-access-share-holds-up.md)
+- [Four small differences and dangers](bugs/four-last-differences.md)
+- [Changed tests of 0.6.0: deadlocks](checks/changed-tests-0.6.0-deadlocks.md)
