@@ -86,6 +86,7 @@ simulate: compiler
 		intake::jobs_and_their_rivals_have_a_serial_order \
 		pipelines::pipelines_keep_their_order_through_any_fault \
 		rivals::locks_exclude_and_draws_are_in_order \
+		speculation::nothing_rests_on_an_uncommitted_write_whatever_fails \
 		retention::twins::a_horizon_is_as_good_as_a_delete \
 		calm::nothing_is_refused_without_a_cause --test-threads 1 --nocapture
 

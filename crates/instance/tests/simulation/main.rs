@@ -72,6 +72,7 @@ mod shape;
 mod shelves;
 mod silent_changes;
 mod sites;
+mod speculation;
 mod stages;
 mod stalls;
 mod standbys;
