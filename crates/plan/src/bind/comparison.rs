@@ -187,9 +187,7 @@ impl Binder<'_> {
         if values.clone().into_iter().any(|it| self.hides_domain(it)) {
             self.hidden_domains.insert(slot);
         }
-        if values.clone().into_iter().any(|it| self.has_identifier(it)) {
-            self.identifier_slots.insert(slot);
-        }
+        self.note_identifier(slot, values.clone());
         let shape = self.shape_of(values.clone());
         if matches!(shape, Shape::Mixed) && values.into_iter().any(|it| self.has_row_with_oid(it)) {
             self.mixed_with_oids.insert(slot);

@@ -4,7 +4,7 @@ use conclave_value::{Result, Type, choose_overload};
 
 use super::Binder;
 use super::call::Called;
-use crate::plan::{Body, Builtin, Expression, ListSource, Operation, Task};
+use crate::plan::{Body, Builtin, Expression, ListSource, Operation, Slot, Task};
 use crate::replication::FeedFunction;
 use crate::stop::unsupported;
 
@@ -37,6 +37,17 @@ impl Binder<'_> {
                 value.as_slot().is_some_and(|it| self.identifier_slots.contains(&it))
                     || any(&value.operands)
             }
+        }
+    }
+
+    /// The slot will hold what is made from these values.
+    pub(super) fn note_identifier<'e>(
+        &mut self,
+        slot: Slot,
+        values: impl IntoIterator<Item = &'e Expression>,
+    ) {
+        if values.into_iter().any(|it| self.has_identifier(it)) {
+            self.identifier_slots.insert(slot);
         }
     }
 

@@ -60,6 +60,7 @@ impl Binder<'_> {
         if matches!(&*call.name, "min" | "max" | "array_agg") {
             self.note_shape(bound.slot, &bound.arguments);
         }
+        self.note_identifier(bound.slot, &bound.arguments);
         let value = Expression::slot(bound.slot, result).collated(collation);
         self.scope().aggregates.push(bound);
         Ok(value)
@@ -173,6 +174,7 @@ impl Binder<'_> {
         self.count_relation()?;
         let collation = Expression::collation_of(&bound.call.arguments);
         let value = Expression::slot(bound.call.slot, result).collated(collation);
+        self.note_identifier(bound.call.slot, &bound.call.arguments);
         // The second is a distance or a separator.
         self.note_shape(bound.call.slot, bound.call.arguments.iter().step_by(2));
         if matches!(
