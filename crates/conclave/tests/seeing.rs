@@ -287,23 +287,31 @@ fn postgres_exporter_scrapes_without_errors_as_any_role() {
     let reading = "--start --slot f -o proto_version=1 -o publication_names=f --file /dev/null";
     let mut reader = cluster.client("pg_recvlogical", 2);
     let _reader = keep_running(reader.args(["--dbname", database]).args(reading.split(' ')));
-    for (user, password) in
-        [(&*deployment.config.user, &*deployment.password), ("watcher", "secret")]
-    {
+    // Without the manual's flag, that one collector may fail.
+    for (user, password, has_flag) in [
+        (&*deployment.config.user, &*deployment.password, true),
+        ("watcher", "secret", true),
+        ("watcher", "secret", false),
+    ] {
+        let is_judged = |line: &&str| has_flag || !line.contains("bgwriter");
         let (source, log) = (cluster.sql_address(1), cluster.scratch_path("exporter.log"));
         let mut exporter = tool("prometheus-postgres-exporter");
-        exporter.arg("--no-collector.bgwriter");
+        exporter.args(has_flag.then_some("--no-collector.bgwriter"));
         exporter.env("DATA_SOURCE_URI", format!("{source}/{database}?sslmode=disable"));
         exporter.env("DATA_SOURCE_USER", user).env("DATA_SOURCE_PASS", password);
         let (_server, address) = serve(exporter.stderr(std::fs::File::create(&log).unwrap()));
         let scrape = cluster.await_until("the slot's reader is shown", || {
             let (_, scrape) = http_get(&address, "/metrics")?;
             let log = std::fs::read_to_string(&log).unwrap();
-            assert!(!log.contains("err=") && !log.contains("level=error"), "{log}");
+            let is_error = |line: &str| line.contains("err=") || line.contains("level=error");
+            assert!(!log.lines().filter(is_judged).any(is_error), "{log}");
             scrape.contains("\npg_stat_replication_pg_wal_lsn_diff{").then_some(scrape)
         });
         let values = |name: &str| {
-            let lines = scrape.lines().filter(|it| it.split([' ', '{']).next() == Some(name));
+            let lines = scrape
+                .lines()
+                .filter(is_judged)
+                .filter(|it| it.split([' ', '{']).next() == Some(name));
             Vec::from_iter(lines.map(|it| it.rsplit(' ').next().unwrap().parse::<f64>().unwrap()))
         };
         assert_eq!([values("pg_up"), values("pg_exporter_last_scrape_error")], [[1.0], [0.0]]);

@@ -46,6 +46,14 @@ struct Machine {
     logged_bytes: f64,
     /// A second, by the hub's processors.
     payments_max: f64,
+    /// On tight disks there is no thrift, however fast the runs grow.
+    allows_thrift: bool,
+}
+
+impl Machine {
+    fn with_and_without_thrift(self) -> [Self; 2] {
+        [true, false].map(|allows_thrift| Self { allows_thrift, ..self })
+    }
 }
 
 const FAST: Machine = Machine {
@@ -56,6 +64,7 @@ const FAST: Machine = Machine {
     redo_bytes: 310.0,
     logged_bytes: 950.0,
     payments_max: 600e3,
+    allows_thrift: true,
 };
 
 /// Each payment pays its part of a checkpoint at once, so the log never fills. Only the disks limit the rate.
@@ -340,7 +349,9 @@ impl Model {
 
 /// Offers so many payments a second, on a history of `history_bytes` in each table.
 fn run_for_an_hour(machine: Machine, offered: f64, history_bytes: f64) -> Record {
-    let settings = Arc::new(Settings::default());
+    let usual = Settings::default();
+    let thrifty_growth = if machine.allows_thrift { usual.thrifty_growth } else { u64::MAX };
+    let settings = Arc::new(Settings { thrifty_growth, ..usual });
     let trees = [101, 102].map(|number| {
         let sizes = std::iter::successors(Some(history_bytes * 0.75), |bytes| Some(bytes / 4.0));
         let layer = |bytes| Layer { bytes, is_flushed: false, depth: 1, left_bytes: 0.0 };
@@ -388,13 +399,15 @@ impl Record {
 fn depth_and_leaves_stay_bounded_at_any_offered_rate() {
     for history_bytes in [0.0, TERABYTE] {
         for offered in [20e3, 100e3, 200e3, 1000e3] {
-            let [fast, even] = [FAST, EVEN].map(|it| run_for_an_hour(it, offered, history_bytes));
-            for record in [&fast, &even] {
+            let run = |machine| run_for_an_hour(machine, offered, history_bytes);
+            let [fast, even] = [FAST, EVEN].map(|it| it.with_and_without_thrift().map(run));
+            for record in fast.iter().chain(&even) {
                 record.assert_bounded();
                 assert!(record.payments_per_second > offered.min(170e3) * 0.98, "{record:?}");
             }
-            assert!(offered > 200e3 || fast.throttled == 0.0, "the background keeps up");
-            assert_eq!(even.throttled, 0.0, "the flushes keep up with the log");
+            let is_free = |all: &[Record]| all.iter().all(|it| it.throttled == 0.0);
+            assert!(offered > 200e3 || is_free(&fast), "the background keeps up");
+            assert!(is_free(&even), "the flushes keep up with the log");
         }
     }
 }
@@ -402,7 +415,7 @@ fn depth_and_leaves_stay_bounded_at_any_offered_rate() {
 #[test]
 fn depth_and_leaves_stay_bounded_on_slow_disks() {
     for disks in [100e6, 400e6] {
-        for machine in [FAST, EVEN] {
+        for machine in [FAST, EVEN].into_iter().flat_map(Machine::with_and_without_thrift) {
             let record = run_for_an_hour(Machine { disks, ..machine }, 200e3, TERABYTE);
             record.assert_bounded();
             assert!(record.payments_per_second * EVEN.logged_bytes > disks / 3.0, "{record:?}");
@@ -414,7 +427,7 @@ fn depth_and_leaves_stay_bounded_on_slow_disks() {
 #[test]
 fn the_throttle_holds_payments_to_the_pace_of_slow_flushes() {
     for offered in [100e3, 200e3, 1000e3] {
-        for machine in [FAST, EVEN] {
+        for machine in [FAST, EVEN].into_iter().flat_map(Machine::with_and_without_thrift) {
             let record = run_for_an_hour(Machine { flush: 15e6, ..machine }, offered, TERABYTE);
             record.assert_bounded();
             assert!((90e3..94e3).contains(&record.payments_per_second), "{record:?}");
@@ -434,16 +447,19 @@ fn known_issue_the_throttle_catches_a_million_payments_a_second_beside_slow_flus
 #[test]
 fn the_throttle_holds_payments_to_the_pace_of_slow_checkpoints_and_never_stops_them() {
     for offered in [200e3, 1000e3] {
-        let record = run_for_an_hour(Machine { checkpoint: 100e6, ..FAST }, offered, TERABYTE);
-        record.assert_bounded();
-        assert!(record.payments_per_second > 125e3, "{record:?}");
-        assert!(record.least_payments_per_second > 10e3, "{record:?}");
+        for machine in FAST.with_and_without_thrift() {
+            let record =
+                run_for_an_hour(Machine { checkpoint: 100e6, ..machine }, offered, TERABYTE);
+            record.assert_bounded();
+            assert!(record.payments_per_second > 125e3, "{record:?}");
+            assert!(record.least_payments_per_second > 10e3, "{record:?}");
+        }
     }
 }
 
 #[test]
 fn the_throttle_holds_payments_to_the_pace_of_slow_merges() {
-    for machine in [FAST, EVEN] {
+    for machine in [FAST, EVEN].into_iter().flat_map(Machine::with_and_without_thrift) {
         run_for_an_hour(Machine { merge: 10e6, ..machine }, 200e3, TERABYTE).assert_bounded();
     }
 }

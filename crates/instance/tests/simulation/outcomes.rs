@@ -25,6 +25,8 @@ const SHOW: &str = "SELECT pg_current_xact_id()";
 const LOAD: &str =
     "INSERT INTO loads SELECT txid_current(), i, repeat('x', 300) FROM generate_series(1, 1500) i";
 const MISTAKE: &str = "sql: take a live transaction for lost";
+const LOAD_CONTENDED: &str = "test: a load on the busy row was shown its identifier";
+const MUCH_WAS_PAID: &str = "test: much was paid";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Status {
@@ -141,6 +143,9 @@ async fn pay(
     let meanwhile = async { world.chance(0.3).then_some(try_status(cluster, asker, id))?.await };
     let (told, early) = join(ending, meanwhile).await;
     answers.extend(early.filter(|it| *it != InProgress));
+    if loads && row == 1 {
+        world.runtime().probe(LOAD_CONTENDED);
+    }
     payments.lock().push(Payment { id, told, answers });
     told == Some(Committed)
 }
@@ -190,7 +195,10 @@ async fn pay_through_faults(world: World, mistakes: f64, loads_contend: bool) {
     }
     let (landed, all) =
         (query(cluster, 1, "SELECT id FROM trail ORDER BY id").await, all.into_inner());
-    assert!(all.len() > if loads_contend { 0 } else { 30 }, "little was paid");
+    match all.len() {
+        31.. => world.runtime().probe(MUCH_WAS_PAID),
+        count => assert!(loads_contend && count > 0, "little was paid"),
+    }
     for payment in &all {
         let truth = if landed.binary_search(&payment.id).is_ok() { Committed } else { Aborted };
         let last = world.within(PATIENCE, final_status(cluster, payment.id)).await;
@@ -212,18 +220,33 @@ fn an_outcome_is_final_and_true_whatever_fails() {
 
 #[test]
 fn an_outcome_is_final_and_true_when_large_work_has_the_busy_row() {
-    simulate(0..10, |world| pay_through_faults(world, 0.0, true))
-        .assert_reached(&["sql: settled the outcome of a lost transaction"]);
+    let coverage = simulate(0..10, |world| pay_through_faults(world, 0.0, true));
+    coverage.assert_reached(&[
+        "sql: settled the outcome of a lost transaction",
+        "sql: an interactive transaction ended on the hub",
+        LOAD_CONTENDED,
+    ]);
+    let busy_runs = coverage.probes.get(MUCH_WAS_PAID).unwrap_or(&0);
+    assert!(busy_runs * 2 > coverage.runs, "little was paid in most runs");
 }
 
-#[test]
-fn an_outcome_is_true_even_if_a_live_session_is_taken_for_lost() {
-    let mistaken = |world| pay_through_faults(world, 0.7, false);
+fn take_live_sessions_for_lost(loads_contend: bool) {
+    let mistaken = |world| pay_through_faults(world, 0.7, loads_contend);
     simulate(0..4, mistaken)
         .assert_reached(&["sql: a commit came after it was said to be aborted"]);
     for bug in ["AbortIsNotStored", "CommitIgnoresAbortedRow"] {
         catch_bug_by(Bug(bug), &["a false outcome"], 0..2, mistaken);
     }
+}
+
+#[test]
+fn an_outcome_is_true_even_if_a_live_session_is_taken_for_lost() {
+    take_live_sessions_for_lost(false);
+}
+
+#[test]
+fn an_outcome_is_true_if_a_live_session_is_taken_for_lost_beside_large_work() {
+    take_live_sessions_for_lost(true);
 }
 
 async fn start_calmly(world: &World, level: Level) -> SimulatedCluster {

@@ -92,13 +92,22 @@ fn runs_that_are_made_together_are_zeroed_together() {
         let used = async || -> u64 {
             group.status().await.unwrap().disks.iter().map(|disk| disk.used_bytes).sum()
         };
-        let before = used().await;
+        let began = world.elapsed();
+        group.raise_stamp().await.unwrap();
+        let for_a_stamp = world.elapsed() - began;
+        let zeroed = || world.probe_count("storage: step zeroed");
+        let (before, zeroed_before) = (used().await, zeroed());
         let look = async {
             // No zeros can be durable yet.
             world.sleep(latency / 2).await;
             assert!(used().await - before >= 2 * runs * group.extent_size());
+            // A write takes up to twice `latency`.
+            world.sleep(4 * latency).await;
+            assert!(zeroed() - zeroed_before >= runs, "the zeros were written in turn");
         };
-        join(join_all((0..runs).map(create)), look).await;
+        // In turn, each would wait for a stamp of its own.
+        let limit = for_a_stamp * runs as u32 * 2 / 3;
+        world.within(limit, join(join_all((0..runs).map(create)), look)).await;
         assert_sound(&cluster).await;
     });
 }
