@@ -59,7 +59,7 @@ a subquery in a parameter's default is refused only if it reads a table, and a n
 | what | outcome |
 |---|---|
 | the Debian package, unpacked outside the checkout | settled and verified 6,078 payments. It was not installed with `dpkg -i`, and its units were not started |
-| `cargo install --locked --git file://…` | not finished when this was written |
+| `cargo install --locked --git file://…` | **not shown.** Every library compiled, from 95bbc2c1, but the last crate and its link-time optimisation had not ended when the trial reached its own limit of 35 minutes, at a low priority |
 | `scripts/demo.sh`, on four cores | settled and verified 38,175 payments through a kill |
 
 ## Small finds
