@@ -405,7 +405,7 @@ pub fn describe(progress: &Rebalancing) -> String {
         Some(obstacle) => format!("Waiting: {obstacle}"),
         None => {
             let left = Duration::from_secs((total.0 - moved.0).div_ceil(rate.0));
-            format!("At most {rate:#}/s, so about {} more", crate::status::age(left))
+            format!("At {rate:#}/s, about {} more", crate::status::age(left))
         }
     };
     format!("Rebalancing{emptying}: {moved:#} of about {total:#} moved. {outlook}.")

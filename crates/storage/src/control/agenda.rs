@@ -1,20 +1,26 @@
 //! Choosing one move after another, and making several at a time while data lacks a copy.
 //!
 //! An agenda is drawn up from the whole catalog, and then serves for some seconds. It only guesses which move is best: each is
-//! planned from its file's present map and the present free space. Moves that run together share no file, no disk that they
-//! read and none that they write. So each disk keeps to the rate of one, and has one watch.
+//! planned from its file's present map and the present free space. Moves that run together share no file.
+//!
+//! Each move belongs to a [`Pipeline`], of which there are several while several disks' data lacks a copy. Pipelines share no disk
+//! that they read and none that they write. So each disk keeps to the rate of one, and has one watch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use conclave_cluster::View;
 use conclave_runtime::{Instant, Watched};
 use conclave_types::{DiskId, Level};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
 use super::Control;
+use super::moves::Pipeline;
+use super::rebalance::is_offline;
 use crate::metadata::layout::Geometry;
 use crate::metadata::map::{FileId, FileMap, Location, Mirrors, Move, Rows};
 use crate::metadata::space::{Lane, disks_of};
@@ -24,6 +30,11 @@ use crate::{Error, Kind, Obstacle, Placement};
 /// An agenda serves for so many pauses, or for so many times as long as it took to draw up.
 const PAUSES_PER_AGENDA: u32 = 5;
 const USE_PER_DRAFTING: u32 = 50;
+
+/// A repair's pipeline takes another move while it has fewer than so many, and they would all be copied within this time.
+/// So long moves go one by one, and a failure undoes little more than one.
+const MOVES_PER_PIPELINE: usize = 16;
+const PIPELINE_BACKLOG: Duration = Duration::from_secs(1);
 
 pub(super) struct Agenda {
     view: Arc<View>,
@@ -35,6 +46,8 @@ pub(super) struct Agenda {
     /// Moving part of a lane makes its map longer, for which the catalog may have no room.
     may_split: bool,
     ends_at: Instant,
+    pipelines: usize,
+    moves_per_pipeline: usize,
     under_way: Vec<Step>,
     /// After a move that was given up, the guesses are off.
     is_spoilt: bool,
@@ -46,16 +59,35 @@ pub(super) struct Step {
     planned: Move,
     /// Its copy is given up unread.
     absent: Option<DiskId>,
+    pipeline: usize,
 }
 
 impl Agenda {
-    fn is_free(&self, shift: &Shift) -> bool {
-        self.under_way.iter().all(|Step { planned, .. }| {
-            let is_read =
-                |it: &Location| self.view.is_online(it.disk) && shift.from.contains(&it.disk);
-            !planned.from.iter().any(is_read)
-                && planned.gained().all(|copy| shift.gainers().all(|disk| disk != copy.disk))
-        })
+    /// Those that may take another move, if each copies `backlog_max` extents in the time allowed. The idle ones are first.
+    fn pipelines_with_room(&self, backlog_max: u64) -> Vec<usize> {
+        let mut loads = Vec::from_iter((0..self.pipelines).map(|pipeline| (0, 0, pipeline)));
+        for step in &self.under_way {
+            let (moves, extents, _) = &mut loads[step.pipeline];
+            *moves += 1;
+            *extents += u64::from(step.planned.rows.count) * step.planned.gained().count() as u64;
+        }
+        let moves_max = self.moves_per_pipeline;
+        loads.retain(|&(moves, extents, _)| {
+            moves == 0 || moves < moves_max && extents < backlog_max
+        });
+        loads.sort_unstable();
+        loads.into_iter().map(|(.., pipeline)| pipeline).collect()
+    }
+
+    fn is_free(&self, shift: &Shift, pipeline: usize) -> bool {
+        self.under_way.iter().filter(|it| it.pipeline != pipeline).all(
+            |Step { planned, .. }| {
+                let is_read =
+                    |it: &Location| self.view.is_online(it.disk) && shift.from.contains(&it.disk);
+                !planned.from.iter().any(is_read)
+                    && planned.gained().all(|copy| shift.gainers().all(|disk| disk != copy.disk))
+            },
+        )
     }
 
     /// The switches of plain files would all take the same turn.
@@ -94,10 +126,14 @@ impl Control {
         };
         let files = lanes.into_iter().map(by_length).collect();
         let lost = distribution.disks_with_strays().filter(|disk| !view.is_online(*disk)).count();
-        *self.repairs_at_once.lock() = match view.level >= Level::V0_6 {
+        let repairs = match view.level >= Level::V0_6 {
             true => lost.min(view.on_duty().count().max(1)),
             false => 0,
         };
+        *self.repairs_at_once.lock() = repairs;
+        // A disk that has returned gets its copies back from its resync.
+        let is_urgent =
+            repairs > 0 && distribution.disks_with_strays().any(|it| is_offline(view, it));
         let (now, pause) = (self.node.runtime.now(), self.node.settings.retry_pause);
         Agenda {
             view: view.clone(),
@@ -107,6 +143,8 @@ impl Control {
             files,
             may_split,
             ends_at: now + (pause * PAUSES_PER_AGENDA).max((now - began) * USE_PER_DRAFTING),
+            pipelines: repairs.max(1),
+            moves_per_pipeline: if is_urgent { MOVES_PER_PIPELINE } else { 1 },
             under_way: Vec::new(),
             is_spoilt: false,
         }
@@ -127,65 +165,95 @@ impl Control {
         first: Step,
         changing: MutexGuard<'_, ()>,
     ) -> Result<(), Error> {
-        let (view, width) = (agenda.view.clone(), *self.repairs_at_once.lock());
-        let (agenda, ends, mut first) =
-            (Mutex::new(agenda), Watched::new(0_u64), Some((first, changing)));
-        let movers =
-            (0..width.max(1)).map(|_| self.keep_moving((&agenda, &ends), &view, first.take()));
-        join_all(Vec::from_iter(movers)).await.into_iter().collect::<Result<(), _>>()?;
-        if agenda.into_inner().is_spoilt {
+        let (view, began) = (agenda.view.clone(), self.node.runtime.now());
+        let pipelines = Vec::from_iter((0..agenda.pipelines).map(|_| Pipeline::new(began)));
+        let (agenda, ends) = (Mutex::new(agenda), Watched::new(0_u64));
+        let carry_out = |(step, changing): (Step, _)| {
+            let (view, agenda, ends, pipeline) = (&view, &agenda, &ends, &pipelines[step.pipeline]);
+            async move {
+                let Step { file, planned, absent, .. } = step;
+                let moved =
+                    self.make_move((view, pipeline), &file, (planned, absent), changing).await;
+                let mut agenda = agenda.lock();
+                agenda.under_way.retain(|step| step.file.id != file.id);
+                agenda.is_spoilt |= moved != Ok(true);
+                ends.update(|count| *count += 1);
+                moved.map(drop)
+            }
+        };
+        let (mut moves, mut next, mut outcome) =
+            (FuturesUnordered::new(), Some((first, changing)), Ok(()));
+        while let Some(step) = next {
+            moves.push(carry_out(step));
+            let mut chosen = std::pin::pin!(self.await_step(&agenda, &ends));
+            next = loop {
+                tokio::select! {
+                    biased;
+                    Some(moved) = moves.next() => outcome = outcome.and(moved),
+                    next = &mut chosen => break next,
+                }
+            };
+        }
+        while let Some(moved) = moves.next().await {
+            outcome = outcome.and(moved);
+        }
+        outcome?;
+        self.note_achieved_rate(&agenda.lock(), began);
+        if agenda.lock().is_spoilt {
             self.node.runtime.sleep(self.node.settings.retry_pause / 10).await;
         }
         Ok(())
     }
 
-    async fn keep_moving<'a>(
-        &'a self,
-        (agenda, ends): (&Mutex<Agenda>, &Watched<u64>),
-        view: &View,
-        mut next: Option<(Step, MutexGuard<'a, ()>)>,
-    ) -> Result<(), Error> {
-        let rested_at = Mutex::new(self.node.runtime.now());
+    /// The next move, once one can begin. `None` ends the agenda.
+    async fn await_step(
+        &self,
+        agenda: &Mutex<Agenda>,
+        ends: &Watched<u64>,
+    ) -> Option<(Step, MutexGuard<'_, ()>)> {
         loop {
-            if let Some((Step { file, planned, absent }, changing)) = next.take() {
-                let moved =
-                    self.make_move((view, &rested_at), &file, (planned, absent), changing).await;
-                let mut agenda = agenda.lock();
-                agenda.under_way.retain(|step| step.file.id != file.id);
-                agenda.is_spoilt |= moved != Ok(true);
-                ends.update(|count| *count += 1);
-                moved?;
-            }
-            let (changing, seen) = (self.changing.lock().await, ends.get());
+            let (changing, seen) = (self.take_turn_of_move().await, ends.get());
             {
                 let agenda = &mut *agenda.lock();
                 if !self.still_holds(agenda) {
-                    return Ok(());
+                    return None;
                 }
                 match self.next_step(agenda) {
-                    Ok(Some(step)) => {
-                        next = Some((step, changing));
-                        continue;
-                    }
+                    Ok(Some(step)) => return Some((step, changing)),
                     Ok(None) if !agenda.under_way.is_empty() => {}
                     // The next agenda finds the obstacle again.
-                    Ok(None) | Err(_) => return Ok(()),
+                    Ok(None) | Err(_) => return None,
                 }
             }
             drop(changing);
             ends.wait_until(|&count| count > seen).await;
-            *rested_at.lock() = self.node.runtime.now();
         }
     }
 
+    /// Only an agenda that has served its time, for the goal that still stands, says anything about the rest.
+    fn note_achieved_rate(&self, agenda: &Agenda, began: Instant) {
+        let now = self.node.runtime.now();
+        if let Some(moved) = self.extents_moved_under(agenda).filter(|_| now >= agenda.ends_at)
+            && moved > 0
+        {
+            let bytes = (moved * self.node.root.extent_size) as f64;
+            *self.achieved_rate.lock() = Some((bytes / (now - began).as_secs_f64()).ceil() as u64);
+        }
+    }
+
+    /// `None` if its goal has been changed.
+    fn extents_moved_under(&self, Agenda { goal: drawn, .. }: &Agenda) -> Option<u64> {
+        let goal = self.goal()?;
+        let moved = goal.moved_extents.saturating_sub(drawn.moved_extents);
+        (Goal { moved_extents: drawn.moved_extents, ..goal } == *drawn).then_some(moved)
+    }
+
     fn still_holds(&self, agenda: &Agenda) -> bool {
-        let Agenda { view, goal: drawn, .. } = agenda;
-        let is_same = |goal: Goal| Goal { moved_extents: drawn.moved_extents, ..goal } == *drawn;
         !agenda.is_spoilt
             && self.node.runtime.now() < agenda.ends_at
-            && self.node.disks.view().is_ok_and(|now| now.epoch == view.epoch)
-            && self.goal().is_some_and(is_same)
-            && !self.is_vote_due(view)
+            && self.node.disks.view().is_ok_and(|now| now.epoch == agenda.view.epoch)
+            && self.extents_moved_under(agenda).is_some()
+            && !self.is_vote_due(&agenda.view)
     }
 
     /// A move that can begin now, and which counts as under way from here on. The caller must hold `changing`.
@@ -195,9 +263,22 @@ impl Control {
         if agenda.distribution.strays() == 0 && self.goal().is_none_or(is_chasing) {
             return Ok(None);
         }
+        let backlog_bytes = self.move_rate().unwrap_or(0) as f64 * PIPELINE_BACKLOG.as_secs_f64();
+        for pipeline in
+            agenda.pipelines_with_room(backlog_bytes as u64 / self.node.root.extent_size)
+        {
+            if let Some(step) = self.next_step_in(agenda, pipeline)? {
+                return Ok(Some(step));
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_step_in(&self, agenda: &mut Agenda, pipeline: usize) -> Result<Option<Step>, Obstacle> {
         let (view, mut passed_over) = (agenda.view.clone(), BTreeSet::new());
         loop {
-            let is_free = |it: &Shift| !passed_over.contains(&it.from) && agenda.is_free(it);
+            let is_free =
+                |it: &Shift| !passed_over.contains(&it.from) && agenda.is_free(it, pipeline);
             let Some(shift) = agenda.distribution.next_among(|it| view.is_online(it), is_free)
             else {
                 return Ok(None);
@@ -214,8 +295,11 @@ impl Control {
             if !agenda.under_way.is_empty() {
                 self.node.runtime.probe("storage: a move began beside another");
             }
+            if agenda.under_way.iter().any(|it| it.pipeline == pipeline) {
+                self.node.runtime.probe("storage: a move began behind another in its pipeline");
+            }
             agenda.distribution.apply(&Shift { extents: planned.rows.count, ..shift });
-            let step = Step { file, planned, absent: absent.first().copied() };
+            let step = Step { file, planned, absent: absent.first().copied(), pipeline };
             agenda.under_way.push(step.clone());
             return Ok(Some(step));
         }

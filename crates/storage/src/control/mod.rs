@@ -53,6 +53,8 @@ pub(crate) struct Control {
     changing: Mutex<()>,
     /// Members' changes wait here for `changing`, so that a move or a resync is behind one at most.
     next_change: Mutex<()>,
+    /// Moves do the same here.
+    next_move: Mutex<()>,
     /// Changes that can wait queue here first, so that any other is behind at most one of them.
     tidying: Mutex<()>,
     /// Held, before `changing`, by whoever changes the goal or makes an epoch for it.
@@ -65,8 +67,10 @@ pub(crate) struct Control {
     junk_since: parking_lot::Mutex<BTreeMap<(DiskId, u64), Instant>>,
     /// Extents whose last sound copy may be on a disk that is away or cannot read it, by file and index, and when that was found.
     unvouched: parking_lot::Mutex<BTreeMap<(FileId, u64), (DiskId, Instant)>>,
-    /// How many moves the last agenda could make at once for data that lacks a copy.
+    /// How many pipelines the last agenda had for data that lacks a copy.
     repairs_at_once: parking_lot::Mutex<usize>,
+    /// The bytes a second that have lately been moved for the present goal.
+    achieved_rate: parking_lot::Mutex<Option<u64>>,
     /// How many errands each member has been given, and not yet ended.
     errands: parking_lot::Mutex<BTreeMap<Member, usize>>,
     /// The dead writer's turn in which this node is making copies equal.
@@ -100,6 +104,7 @@ impl Control {
             askers_in_flight: Watched::default(),
             changing: Mutex::new(()),
             next_change: Mutex::new(()),
+            next_move: Mutex::new(()),
             tidying: Mutex::new(()),
             reshaping: Mutex::new(()),
             obstacle: parking_lot::Mutex::default(),
@@ -107,6 +112,7 @@ impl Control {
             junk_since: parking_lot::Mutex::default(),
             unvouched: parking_lot::Mutex::default(),
             repairs_at_once: parking_lot::Mutex::default(),
+            achieved_rate: parking_lot::Mutex::default(),
             errands: parking_lot::Mutex::default(),
             dead_turn: Watched::new(None),
             dead_turn_lacks_a_copy: Watched::new(false),

@@ -23,8 +23,7 @@ use conclave_disk::Priority;
 use conclave_runtime::{Bug, Instant};
 use conclave_types::{DiskId, Level};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::Control;
 use super::watch::{Dealt, RACES_BEFORE_HOLD};
@@ -72,13 +71,33 @@ struct Piece {
 
 const NEW_MAP: Awaited = Awaited::Named("the instances to take a new map");
 
+/// Moves that take turns to copy, and share one rate. The records of a short move take many round trips, and others copy meanwhile.
+pub(super) struct Pipeline {
+    /// Held for each watch, since a member has only one for a disk.
+    copying: Mutex<()>,
+    /// When the last rest ended. It is held for each.
+    rested_at: Mutex<Instant>,
+}
+
+impl Pipeline {
+    pub fn new(now: Instant) -> Self {
+        Self { copying: Mutex::new(()), rested_at: Mutex::new(now) }
+    }
+}
+
 impl Control {
+    /// Takes `changing` for a move, so that any other change is behind two of them at most.
+    pub(super) async fn take_turn_of_move(&self) -> MutexGuard<'_, ()> {
+        let _next = self.next_move.lock().await;
+        self.changing.lock().await
+    }
+
     /// Begins `planned`, which `changing` has kept possible, and sees it to one of its ends. Returns whether
     /// the data has moved. The new copies must be on disks that are online in `view`. The copy of a disk that is
-    /// `absent` is given up only if the others are vouched for. The rate counts from `rested_at`.
+    /// `absent` is given up only if the others are vouched for.
     pub(super) async fn make_move(
         &self,
-        (view, rested_at): (&View, &Mutex<Instant>),
+        (view, pipeline): (&View, &Pipeline),
         file: &FileMap,
         (planned, absent): (Move, Option<DiskId>),
         changing: MutexGuard<'_, ()>,
@@ -94,7 +113,7 @@ impl Control {
             let _waiting = job.wait(Awaited::Disks);
             let (options, file) = (file.options, File::from_id(&self.node, file.id).await?);
             let (control, planned) = (self, &planned);
-            let mover = Mover { control, view, file, options, planned, absent, job, rested_at };
+            let mover = Mover { control, view, file, options, planned, absent, job, pipeline };
             Ok(mover.copy_beside_writers().await? && mover.switch().await?)
         };
         let moved = attempt.await;
@@ -118,7 +137,7 @@ impl Control {
         if self.catalog.read(|catalog| catalog.contents().intents.iter().any(is_its_turn)) {
             self.end_write(SWITCH_TURN).await?;
         }
-        let changing = self.changing.lock().await;
+        let changing = self.take_turn_of_move().await;
         if let Some(file) = moving() {
             if !file.is_switching() {
                 runtime.probe("storage: a move was given up");
@@ -152,7 +171,7 @@ struct Mover<'a> {
     planned: &'a Move,
     absent: Option<DiskId>,
     job: &'a Job,
-    rested_at: &'a Mutex<Instant>,
+    pipeline: &'a Pipeline,
 }
 
 impl Mover<'_> {
@@ -235,8 +254,10 @@ impl Mover<'_> {
                 let mut chunks = Chunks::default();
                 chunks.add(window.iter().map(|it| (target.extent + it.row, it.chunks)));
                 let copy = |priority| self.trickle(target, &window, rate, priority);
+                let turn = self.job.during(Awaited::Turn, self.pipeline.copying.lock()).await;
                 let (copied, written) =
                     self.control.watched_copy(target.disk, chunks, window[0].races, copy).await?;
+                drop(turn);
                 let rows = window.iter().map(|piece| piece.row).collect();
                 if !self.may_give_up_the_copied(target, rows).await? || !self.may_go_on().await? {
                     return Ok(false);
@@ -324,9 +345,10 @@ impl Mover<'_> {
     ///
     /// All time since the last rest counts, since the records of a short move take as long as its copying.
     async fn keep_pace(&self, bytes: u64) {
-        let (Control { node, catalog, .. }, began) = (self.control, *self.rested_at.lock());
+        let Control { node, catalog, .. } = self.control;
+        let mut rested_at = self.pipeline.rested_at.lock().await;
         while let Some(rate) = self.control.move_rate() {
-            let due = began + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            let due = *rested_at + Duration::from_secs_f64(bytes as f64 / rate as f64);
             let is_changed = |catalog: &Catalog| {
                 catalog
                     .contents()
@@ -339,7 +361,7 @@ impl Mover<'_> {
                 break;
             }
         }
-        *self.rested_at.lock() = node.runtime.now();
+        *rested_at = node.runtime.now();
     }
 
     /// The extents that `target` may lack: all but those that are a hole on every disk.
@@ -423,7 +445,7 @@ impl Mover<'_> {
     }
 
     async fn switch(&self) -> Result<bool, Error> {
-        let Control { node, catalog, changing, .. } = self.control;
+        let Control { node, catalog, .. } = self.control;
         let file = self.file.id();
         // A disk that is rolled back to before the copy must not pass for one that has it.
         let stamp = node.stamps.raise().await?;
@@ -435,7 +457,7 @@ impl Mover<'_> {
                 .await?;
         }
         // A resync that starts after this look waits for the lock, and then finds the new copies.
-        let _changing = changing.lock().await;
+        let _changing = self.control.take_turn_of_move().await;
         let map: Option<Arc<FileMap>> = catalog.read(|catalog| catalog.file(file).cloned());
         if !map.is_some_and(|map| self.is_move_of(&map)) || !self.is_undisturbed().await? {
             return Ok(false);

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Change, Disk, ProposeError, View};
 use conclave_types::{DiskId, Level, Member};
+use futures::future::try_join_all;
 use tokio::sync::MutexGuard;
 
 use super::Control;
@@ -132,7 +133,7 @@ impl Control {
             Goal { leaving, given_up, pairs, bytes_per_second, moved_extents, total_extents };
         tracing::info!(?goal, "rebalancing");
         self.commit_for(asker, Record::Aim(Some(goal))).await?;
-        *self.obstacle.lock() = None;
+        (*self.obstacle.lock(), *self.achieved_rate.lock()) = (None, None);
         Ok(to_move * extent_size)
     }
 
@@ -238,12 +239,12 @@ impl Control {
         self.goal().map(|goal| goal.leaving).unwrap_or_default()
     }
 
-    /// That of each move.
+    /// That of each pipeline.
     pub(super) fn move_rate(&self) -> Option<u64> {
         self.catalog.read(|catalog| Some(self.rates_of(catalog.contents().goal.as_ref()?).0))
     }
 
-    /// That of each move, and of all together.
+    /// That of each pipeline, and of all together.
     pub(super) fn rates_of(&self, goal: &Goal) -> (u64, u64) {
         let (settings, repairs) = (&self.node.settings, *self.repairs_at_once.lock() as u64);
         let usual = settings.rebalance_bytes_per_second;
@@ -263,8 +264,9 @@ impl Control {
             let obstacle = Some(refusal.or(obstacle)?);
             return Some(Rebalancing { obstacle, ..Rebalancing::default() });
         };
+        let achieved = self.achieved_rate.lock().unwrap_or(u64::MAX);
         Some(Rebalancing {
-            bytes_per_second: self.rates_of(&goal).1,
+            bytes_per_second: self.rates_of(&goal).1.min(achieved),
             leaving: goal.leaving,
             moved_bytes: goal.moved_extents * extent_size,
             total_bytes: goal.total_extents.max(goal.moved_extents) * extent_size,
@@ -283,9 +285,8 @@ impl Control {
 
     pub(super) async fn rebalance(self: Arc<Self>) -> Result<(), Error> {
         let node = &self.node;
-        for file in self.catalog.read(Catalog::moving_files) {
-            self.finish_move(file).await?;
-        }
+        let unfinished = self.catalog.read(Catalog::moving_files).into_iter();
+        try_join_all(Vec::from_iter(unfinished.map(|file| self.finish_move(file)))).await?;
         let (pause, mut repair_at) = (node.settings.retry_pause, node.runtime.now());
         let mut repaired_in = node.disks.view()?.epoch;
         loop {
@@ -445,7 +446,7 @@ impl Control {
     }
 }
 
-fn is_offline(view: &View, disk: DiskId) -> bool {
+pub(super) fn is_offline(view: &View, disk: DiskId) -> bool {
     !view.disks.get(&disk).is_some_and(Disk::in_group)
 }
 

@@ -101,6 +101,7 @@ pub struct Rebalancing {
     pub moved_bytes: u64,
     /// An estimate.
     pub total_bytes: u64,
+    /// The rate that is allowed, or that of the last seconds if it was lower.
     pub bytes_per_second: u64,
     /// What it is waiting for, if it cannot go on.
     pub obstacle: Option<Obstacle>,

@@ -10,6 +10,7 @@ mod metadata;
 mod mirrors;
 mod moves;
 mod paths;
+mod pipelines;
 mod plain;
 mod quarantine;
 mod registers;

@@ -88,7 +88,7 @@ impl Cluster {
         .await
     }
 
-    async fn rebalancing(&self) -> Option<Rebalancing> {
+    pub async fn rebalancing(&self) -> Option<Rebalancing> {
         self.ask(|group| async move { group.status().await }).await.unwrap().rebalancing
     }
 
