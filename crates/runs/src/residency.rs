@@ -6,6 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use conclave_runtime::Watched;
 use conclave_storage::Priority;
@@ -43,7 +44,10 @@ const IDLE_WARMING_BYTES: u64 = 4 << 20;
 /// Memory is short once that costs one look-up in so many a read.
 const LOOKUPS_PER_NEEDLESS_READ: f64 = 32.0;
 
-const RUNS_AT_ONCE: usize = 4;
+/// Between these, loading has as many reads under way as readers have. Readers that lack filters can fill the link, and
+/// whoever has fewer reads in its queue gets less of it.
+const RUNS_AT_ONCE_MIN: usize = 4;
+const RUNS_AT_ONCE_MAX: usize = 128;
 const SEGMENTS_AT_ONCE: usize = 8;
 /// Filters that nobody wants yet get this much more of the memory with each decision, so that a short
 /// spell of plenty costs no reading.
@@ -101,6 +105,8 @@ pub(crate) struct Residency {
     /// The bits of the greatest worth that the last decision refused, for runs that come before the next.
     worth_refused: AtomicU64,
     trees: Mutex<Vec<Tree>>,
+    /// What the readers' reads have taken together since the last decision.
+    waited_nanos: AtomicU64,
 }
 
 /// A tree whose runs are in use.
@@ -155,6 +161,19 @@ impl Residency {
 
     pub fn resident_bytes(&self) -> u64 {
         self.resident_bytes.load(Relaxed)
+    }
+
+    pub fn count_wait(&self, priority: Priority, time: Duration) {
+        if priority == Priority::Read {
+            self.waited_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+        }
+    }
+
+    /// How many runs to load at once, `elapsed` after the last call.
+    fn take_width(&self, elapsed: Duration) -> usize {
+        let waited = Duration::from_nanos(self.waited_nanos.swap(0, Relaxed));
+        let reads_under_way = waited.div_duration_f64(elapsed) as usize;
+        (reads_under_way / SEGMENTS_AT_ONCE).clamp(RUNS_AT_ONCE_MIN, RUNS_AT_ONCE_MAX)
     }
 
     /// Decides for every run in use.
@@ -317,7 +336,7 @@ impl Store {
 
     pub(crate) async fn keep_filters_resident(self) {
         let (runtime, interval) = (self.runtime(), self.settings().residency_interval);
-        let mut pause = interval;
+        let (mut pause, mut decided_at) = (interval, runtime.now());
         loop {
             runtime.sleep(pause).await;
             let was_warming = self.residency().is_warming.get();
@@ -329,8 +348,10 @@ impl Store {
                 self.residency().is_warming.set(false);
             }
             decisions.sort_by(|one, other| other.urgency.total_cmp(&one.urgency));
-            let deadline = runtime.now() + interval * INTERVALS_OF_LOADING;
-            load_all(decisions.into_iter().take_while(|_| runtime.now() < deadline)).await;
+            let width = self.residency().take_width(runtime.now() - decided_at);
+            decided_at = runtime.now();
+            let deadline = decided_at + interval * INTERVALS_OF_LOADING;
+            load_all(decisions.into_iter().take_while(|_| runtime.now() < deadline), width).await;
             pause = if runtime.now() < deadline { interval } else { interval / 8 };
         }
     }
@@ -367,18 +388,18 @@ impl Levels {
             let limit = if candidate.is_in_demand { limit } else { limit.min(IDLE_WARMING_BYTES) };
             candidate.grant(&mut layers[candidate.layer], &mut used, limit);
         }
-        load_all(layers.into_iter().flatten()).await;
+        load_all(layers.into_iter().flatten(), RUNS_AT_ONCE_MIN).await;
     }
 }
 
-async fn load_all(decisions: impl Iterator<Item = Decision>) {
+async fn load_all(decisions: impl Iterator<Item = Decision>, width: usize) {
     let load = |Decision { run, allowance, .. }| async move {
         // Without them a look-up reads the run itself, and meets the same error if it matters.
         if let Err(error) = run.load(allowance).await {
             tracing::debug!(%error, "a run's filter was not loaded");
         }
     };
-    stream::iter(decisions).for_each_concurrent(RUNS_AT_ONCE, load).await;
+    stream::iter(decisions).for_each_concurrent(width, load).await;
 }
 
 impl Run {

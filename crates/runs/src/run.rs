@@ -270,7 +270,9 @@ impl Run {
         blocks: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes> {
+        let began = self.store.runtime().now();
         let bytes = directory.file.read(blocks, priority).await?;
+        self.store.residency().count_wait(priority, self.store.runtime().now() - began);
         self.store.counters().count_read(bytes.len());
         Ok(bytes)
     }
@@ -282,7 +284,10 @@ impl Run {
         priority: Priority,
     ) -> Result<Box<[u8]>> {
         self.store.counters().count_read(section.blocks().count() * conclave_types::BLOCK_SIZE);
-        file.read_section(section, priority).await
+        let began = self.store.runtime().now();
+        let bytes = file.read_section(section, priority).await?;
+        self.store.residency().count_wait(priority, self.store.runtime().now() - began);
+        Ok(bytes)
     }
 }
 

@@ -10,7 +10,7 @@ use conclave_runs::{
     Remnants, Settings, Store,
 };
 use conclave_runtime::Bug;
-use conclave_simulator::{Probe, World, catch_bug, simulate};
+use conclave_simulator::{LinkQuality, Probe, World, catch_bug, simulate};
 use conclave_storage::testing::{self, Cluster, Shape};
 use conclave_types::{Direction, KeyRange, Level, NodeId};
 
@@ -269,6 +269,62 @@ fn filters_that_do_not_fit_are_loaded_in_part_and_then_stay() {
             last = (now.reads, now.resident_bytes);
         }
         assert!(last.1 > memory / 2 && tree.store.is_short_of_memory());
+    });
+}
+
+/// Look-ups without filters read every layer, and so many of them fill the link that the filters must come through.
+#[test]
+fn filters_are_soon_loaded_beside_readers_that_fill_the_link() {
+    const ROWS: u32 = 48_000;
+    const READERS: u32 = 250;
+    simulate(0..1, |world| async move {
+        world.heal();
+        let cluster = testing::start(&world, Shape::new(1, 32), testing::settings()).await;
+        let life = cluster.next_life(1).await;
+        let settings = Settings { memory_bytes: 2 << 20, segment_blocks: 1, ..Settings::small() };
+        let open = || Store::open(&life.runtime, &life.layers, &life.membership, settings.clone());
+        let (maker, mut listed) = (open(), Vec::new());
+        for layer in 0..4 {
+            let entries = Vec::from_iter(scattered(layer * ROWS / 4..(layer + 1) * ROWS / 4));
+            let rank = maker.no_runs().replaced_by(listed.clone()).next_rank();
+            for part in entries.chunks(entries.len() / 24) {
+                let mut writer = maker.writer(None, 0);
+                for (key, value) in part {
+                    writer.push(key, value.as_deref());
+                    writer.drain().await.unwrap();
+                }
+                listed.push(Listed { rank, meta: writer.finish().await.unwrap().unwrap().meta });
+            }
+        }
+        let (node, delay) =
+            (cluster.node(1), Duration::from_millis(1)..Duration::from_micros(1500));
+        for disk in cluster.disks() {
+            world.set_link_quality(&node, &disk, LinkQuality { delay: delay.clone(), loss: 0.0 });
+            world.set_link_quality(&disk, &node, LinkQuality { delay: delay.clone(), loss: 0.0 });
+        }
+        world.limit_link_speed(&node, 50 << 20);
+
+        let (store, began) = (open(), world.elapsed());
+        let levels = store.no_runs().replaced_by(listed);
+        levels.put_in_use();
+        let mut readers = Vec::new();
+        for reader in 0..READERS {
+            let (levels, runtime) = (levels.clone(), life.runtime.clone());
+            readers.push(life.runtime.spawn_owned(async move {
+                for number in (ROWS + reader..).step_by(READERS as usize) {
+                    let (key, _) = scattered(number..number + 1).pop_first().unwrap();
+                    assert_eq!(levels.get(&key).await, Ok(None));
+                    runtime.sleep(Duration::from_millis(10)).await;
+                }
+            }));
+        }
+        let absent = scattered(100_000_000..100_001_000);
+        while absent.keys().filter(|key| levels.excludes(key)).count() < 950 {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        let (took, reads) = (world.elapsed() - began, store.statistics().reads);
+        println!("{took:?}, with {reads} reads");
+        assert!(took < Duration::from_secs(2), "{took:?}");
     });
 }
 
