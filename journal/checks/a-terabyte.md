@@ -51,3 +51,5 @@ Its history had also overdrawn the busiest account. So the accounts were loaded 
 2. **The hub reads runs for its own clients.** It made 12,000 reads a second for an eighth of the calls, and its log waits behind them on its link. Not confirmed: a hub without clients was not tried.
 3. **Each open report costs the hub,** which seems to keep and ship before-images for each by itself. That was inferred from the rates.
 4. Repair and the commits of loads each take one turn at a time, of half a second to two seconds.
+
+These were followed up in the simulator: [the cold start](../decisions/1211-filters-keep-up-with-readers.md), [the hub](../decisions/1212-what-reports-and-clients-cost-the-hub.md) and [repair](../decisions/1210-short-moves-share-a-pipeline.md).

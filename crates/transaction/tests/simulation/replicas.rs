@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_simulator::{NetworkPath, World, catch_bug_by, simulate};
 use conclave_transaction::testing::{self, Cluster};
 use conclave_transaction::{
     Cursor, Database, Direction, Error, Intent, Result, Settings, Transaction, TreeId, committed,
@@ -202,4 +202,46 @@ fn a_replica_is_not_used_once_its_member_has_kept_less() {
     simulate(0..8, a_writer_gives_up_and_dies)
         .assert_reached(&["snapshot: a dead member's log did not complete its replica"]);
     catch_bug_by(Bug("SpoiledReplicaSeemsWhole"), CHANGED, 0..8, a_writer_gives_up_and_dies);
+}
+
+/// The bytes that pass between members for each commit of ten rows, while these nodes have a report open each.
+async fn bytes_beside_reports(rig: &Rig, world: &World, openers: &[usize]) -> u64 {
+    let mut reports = Vec::new();
+    for node in openers {
+        let mut report = rig.databases[node - 1].begin();
+        report.expect_trees(&[rig.tree]);
+        report.use_snapshot().await.unwrap();
+        reports.push(report);
+    }
+    world.sleep(2 * SECOND).await;
+    let (before, commits) = (world.carried(NetworkPath::Mesh).1, ROWS / 20);
+    for keys in Vec::from_iter((0..ROWS).step_by(2)).chunks(10) {
+        write(&rig.databases[1], rig.tree, keys, b"first").await.unwrap();
+    }
+    world.sleep(SECOND / 5).await;
+    let bytes = (world.carried(NetworkPath::Mesh).1 - before) / u64::from(commits);
+    println!("{bytes} bytes a commit beside reports on {openers:?}");
+    bytes
+}
+
+async fn compare_with_one_report(world: World, openers: &[usize]) {
+    world.heal();
+    let rig = Rig::start(&world, 1 << 30).await;
+    let none = bytes_beside_reports(&rig, &world, &[]).await;
+    let one = bytes_beside_reports(&rig, &world, &[1]).await;
+    let many = bytes_beside_reports(&rig, &world, openers).await;
+    assert!(one > none + 100, "nothing was shipped");
+    assert!(many - none < (one - none) * 3 / 2, "before-images are shipped several times");
+}
+
+#[test]
+fn the_reports_of_one_instance_share_their_before_images() {
+    simulate(0..1, |world| compare_with_one_report(world, &[1; 14]));
+}
+
+/// That would take openers that pass shipments on, or one member that keeps the replica for all.
+#[test]
+#[should_panic(expected = "before-images are shipped several times")]
+fn known_issue_the_reports_of_several_instances_share_their_before_images() {
+    simulate(0..1, |world| compare_with_one_report(world, &[1, 3, 4]));
 }
