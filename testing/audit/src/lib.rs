@@ -61,6 +61,7 @@ pub use self::errands::Trade;
 pub use self::faults::Fault;
 use self::faults::{CHECKPOINT_SECONDS, MIGRATING};
 use self::judge::Faults;
+pub use self::judge::stalls::LongestWaits;
 use self::judge::stalls::Stalls;
 use self::record::Record;
 use self::stage::any;
@@ -274,6 +275,35 @@ impl Round {
             ..Options::default()
         }
     }
+}
+
+/// The arguments of `conclave-audit` that repeat it.
+impl fmt::Display for Round {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { faults, instances, placement, cache, load, bugs, seed, .. } = self;
+        let (faults, placement) = (names(faults), names(&[*placement]));
+        write!(formatter, "faults {faults} --placement {placement} --seed {seed}")?;
+        write!(formatter, " --instances {instances} --clients {}", load.clients)?;
+        write!(formatter, " --thinking {}us", load.thinking.as_micros())?;
+        let flags = [
+            cache.map(|bytes| format!("cache {}", bytes / MIB)),
+            (!load.is_strict).then(|| "lenient".into()),
+            self.syncs_hosts.then(|| "sync-hosts".into()),
+            self.successor.as_ref().map(|path| format!("upgrade-to {}", path.display())),
+            load.back_office.then(|| "back-office".into()),
+            load.asks_outcomes.then(|| "asks-outcomes".into()),
+            (load.history > 0).then(|| format!("history {}", load.history)),
+            (!load.trades.is_empty()).then(|| format!("trades {}", names(load.trades))),
+        ];
+        let bugs = bugs.iter().map(|bug| format!("bug {}", bug.0));
+        flags.into_iter().flatten().chain(bugs).try_for_each(|flag| write!(formatter, " --{flag}"))
+    }
+}
+
+/// As a list on the command line has them.
+fn names(values: &[impl clap::ValueEnum]) -> String {
+    let values = values.iter().filter_map(|it| it.to_possible_value());
+    Vec::from_iter(values.map(|it| it.get_name().to_owned())).join(",")
 }
 
 /// Drives a cluster that is already running, while someone else makes the faults, and judges it.

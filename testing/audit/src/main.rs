@@ -1,13 +1,14 @@
 //! The `conclave-audit` command.
 
 use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand, ValueEnum};
-use conclave_audit::{Fault, Load, Placement, Round, Trade, Verdict, scenarios};
+use conclave_audit::{Fault, Load, LongestWaits, Placement, Round, Trade, Verdict, scenarios};
 use conclave_bench::Target;
 use conclave_instance::Directory;
 use conclave_runtime::Bug;
@@ -53,6 +54,9 @@ enum Command {
         /// How many clusters run side by side. Each keeps about six cores busy
         #[arg(long, default_value = "1")]
         at_once: NonZero<usize>,
+        /// Print the arguments of each round, and run none
+        #[arg(long)]
+        list: bool,
         /// For a busy machine: excuse waits beyond their bounds, and refusals and evictions without a fault
         #[arg(long)]
         lenient: bool,
@@ -145,6 +149,7 @@ fn main() -> Result<ExitCode> {
             bug,
             seed,
             at_once,
+            list,
             lenient,
             sync_hosts: syncs_hosts,
             upgrade_to: successor,
@@ -169,6 +174,10 @@ fn main() -> Result<ExitCode> {
             } else {
                 vec![template]
             };
+            if list {
+                rounds.iter().rev().for_each(|round| println!("{round}"));
+                return Ok(ExitCode::SUCCESS);
+            }
             run_all(rounds, &program, at_once)
         }
         Command::Observe { dir, url, duration, patience, no_check, record, load } => {
@@ -278,13 +287,28 @@ fn all_rounds(template: &Round, chosen: Option<Placement>) -> Vec<Round> {
 
 /// Takes the rounds from the end, where the longest are. Returns whether all passed.
 fn run_all(rounds: Vec<Round>, program: &Path, at_once: NonZero<usize>) -> bool {
-    let rounds = Mutex::new(rounds);
-    let next = || rounds.lock().pop();
-    let failures = || std::iter::from_fn(next).filter(|it| !announce(&it.run(program))).count();
+    let (rounds, began) = (Mutex::new(rounds), Instant::now());
+    let (waits, failed) = (Mutex::new(LongestWaits::default()), Mutex::new(Vec::new()));
+    let run = |round: Round| {
+        eprintln!("Beginning: {round}");
+        let began = Instant::now();
+        let verdict = catch_unwind(AssertUnwindSafe(|| round.run(program)));
+        let text = verdict.as_ref().map_or("It panicked, unjudged.".into(), Verdict::to_string);
+        println!("After {} s: {round}\n{text}", began.elapsed().as_secs());
+        verdict.iter().for_each(|verdict| waits.lock().add(verdict));
+        if !verdict.is_ok_and(|it| it.findings.is_empty()) {
+            failed.lock().push(round);
+        }
+    };
     std::thread::scope(|scope| {
-        let workers = Vec::from_iter((0..at_once.get()).map(|_| scope.spawn(failures)));
-        workers.into_iter().all(|worker| worker.join().is_ok_and(|failures| failures == 0))
-    })
+        for _ in 0..at_once.get() {
+            scope.spawn(|| std::iter::from_fn(|| rounds.lock().pop()).for_each(run));
+        }
+    });
+    println!("The longest waits, in {} s of rounds:\n{}", began.elapsed().as_secs(), waits.lock());
+    let failed = failed.into_inner();
+    failed.iter().for_each(|round| println!("Failed: {round}"));
+    failed.is_empty()
 }
 
 fn announce(verdict: &Verdict) -> bool {

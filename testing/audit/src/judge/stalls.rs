@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::record::{Episode, Exchange, Form, Moment, NOT_SERVING, Outcome, Record, Work};
-use crate::{Claim, Findings};
+use crate::{Claim, Findings, Verdict};
 
 const REJOIN_BOUND: Duration = Duration::from_secs(10);
 
@@ -42,6 +42,7 @@ fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
 }
 
 /// What clients saw of one fault.
+#[derive(Clone)]
 pub struct Stall {
     episode: Episode,
     /// The longest that a survivor's client waited to settle a payment that it had before the repair.
@@ -146,25 +147,7 @@ impl fmt::Display for Stalls {
         if self.episodes.is_empty() {
             return Ok(());
         }
-        let mut row = |name: &str, cells: [String; 7]| {
-            writeln!(formatter, "  {name:<36}{}", cells.map(|cell| format!("{cell:>10}")).concat())
-        };
-        let titles =
-            ["bound ", "stall ", "own rows ", "answer ", "refusal ", "rejoin ", "meanwhile "];
-        row("seconds (! is over bound)", titles.map(String::from))?;
-        for stall in &self.episodes {
-            let bound = stall.episode.stall_bound;
-            let cells = [
-                (bound, None),
-                (stall.payments, bound),
-                (stall.own_rows, bound),
-                (stall.answer, Some(ANSWER_BOUND)),
-                (stall.refusal.filter(|_| !stall.episode.is_planned), bound),
-                (stall.rejoin, Some(REJOIN_BOUND)),
-                (stall.during_return, None),
-            ];
-            row(&stall.episode.name, cells.map(|(time, bound)| cell(time, bound)))?;
-        }
+        write_table(formatter, &self.episodes)?;
         for Stall { episode, late, .. } in &self.episodes {
             let examples = late.iter().take(LATE_EXAMPLES_MAX).map(|it| format!("\n  {it}"));
             if !late.is_empty() {
@@ -179,6 +162,55 @@ impl fmt::Display for Stalls {
         }
         Ok(())
     }
+}
+
+/// Of each kind of fault and bound, the longest waits in several rounds.
+#[derive(Default)]
+pub struct LongestWaits(BTreeMap<(String, Option<Duration>), Stall>);
+
+impl LongestWaits {
+    pub fn add(&mut self, verdict: &Verdict) {
+        for stall in &verdict.stalls.episodes {
+            let kind = (stall.episode.name.clone(), stall.episode.stall_bound);
+            let longest = self.0.entry(kind).or_insert_with(|| stall.clone());
+            longest.payments = longest.payments.max(stall.payments);
+            longest.own_rows = longest.own_rows.max(stall.own_rows);
+            longest.during_return = longest.during_return.max(stall.during_return);
+            longest.answer = longest.answer.max(stall.answer);
+            longest.refusal = longest.refusal.max(stall.refusal);
+            longest.rejoin = longest.rejoin.max(stall.rejoin);
+        }
+    }
+}
+
+impl fmt::Display for LongestWaits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_table(formatter, self.0.values())
+    }
+}
+
+fn write_table<'a>(
+    formatter: &mut fmt::Formatter<'_>,
+    stalls: impl IntoIterator<Item = &'a Stall>,
+) -> fmt::Result {
+    let mut row = |name: &str, cells: [String; 7]| {
+        writeln!(formatter, "  {name:<36}{}", cells.map(|cell| format!("{cell:>10}")).concat())
+    };
+    let titles = ["bound ", "stall ", "own rows ", "answer ", "refusal ", "rejoin ", "meanwhile "];
+    row("seconds (! is over bound)", titles.map(String::from))?;
+    stalls.into_iter().try_for_each(|stall| {
+        let bound = stall.episode.stall_bound;
+        let cells = [
+            (bound, None),
+            (stall.payments, bound),
+            (stall.own_rows, bound),
+            (stall.answer, Some(ANSWER_BOUND)),
+            (stall.refusal.filter(|_| !stall.episode.is_planned), bound),
+            (stall.rejoin, Some(REJOIN_BOUND)),
+            (stall.during_return, None),
+        ];
+        row(&stall.episode.name, cells.map(|(time, bound)| cell(time, bound)))
+    })
 }
 
 fn cell(time: Option<Duration>, bound: Option<Duration>) -> String {

@@ -13,9 +13,9 @@ use crate::session::Request;
 
 /// The tills are few, so that their work goes to the hub.
 pub const STAMPS: Charter = Charter {
-    setup: "DROP TABLE IF EXISTS audit_tills, audit_stamps;
-        CREATE TABLE audit_tills (id int PRIMARY KEY, sales bigint);
-        INSERT INTO audit_tills SELECT n, 0 FROM generate_series(1, 4) n;
+    setup: "DROP TABLE IF EXISTS audit_counters, audit_stamps;
+        CREATE TABLE audit_counters (id int PRIMARY KEY, sales bigint);
+        INSERT INTO audit_counters SELECT n, 0 FROM generate_series(1, 4) n;
         CREATE TABLE audit_stamps (ticket bigint, part int,
             clerk text DEFAULT current_setting('audit.clerk'),
             desk text DEFAULT current_setting('audit.desk'),
@@ -40,7 +40,7 @@ pub const STAMPS: Charter = Charter {
         ),
         (
             "the tills are off",
-            "2 * sum(sales) - (SELECT count(*) FROM audit_stamps) FROM audit_tills",
+            "2 * sum(sales) - (SELECT count(*) FROM audit_stamps) FROM audit_counters",
         ),
     ],
     staff: |at| (1..=9).map(|number| sell(at(number)).boxed()).collect(),
@@ -64,7 +64,7 @@ async fn sell_once(client: &mut Client) -> Option<()> {
     let statements = [
         &format!("SELECT set_config('audit.desk', 'desk {ticket}', true)"),
         &stamp(1),
-        &format!("UPDATE audit_tills SET sales = sales + 1 WHERE id = {}", random_range(1..=4)),
+        &format!("UPDATE audit_counters SET sales = sales + 1 WHERE id = {}", random_range(1..=4)),
         &stamp(2),
         &format!("SELECT set_config('audit.sold', '{ticket}', false)"),
         "SELECT txid_current()",
