@@ -67,6 +67,10 @@ pub enum Trade {
     Drivers,
     /// Rows are stamped with their session's user and settings, and their transaction's identifier
     Stamps,
+    /// An ordinary role migrates its own schema, and grants and revokes under another's sessions
+    Owners,
+    /// Three instances load interleaved keys into one table at once
+    Loads,
 }
 
 impl Trade {
@@ -82,13 +86,13 @@ impl Trade {
             Self::Instalments => Claim::Parts,
             Self::Sweeps => Claim::Books,
             Self::Migrations | Self::Scratchpads => Claim::Schema,
-            Self::Uploads => Claim::LargeWork,
+            Self::Uploads | Self::Loads => Claim::LargeWork,
             Self::Guards => Claim::Triggers,
             Self::Claims | Self::Registers => Claim::Exclusive,
             Self::Scripts | Self::Savepoints | Self::Drivers => Claim::Once,
             Self::Cursors | Self::Stamps => Claim::Serializable,
             Self::Overseers => Claim::Shown,
-            Self::Intruders | Self::Successors => Claim::Rights,
+            Self::Intruders | Self::Successors | Self::Owners => Claim::Rights,
             Self::Strays => Claim::Named,
             Self::Documents => Claim::Durable,
         }

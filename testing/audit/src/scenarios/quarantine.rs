@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use conclave_disk::RESERVED_BYTES;
@@ -224,7 +224,9 @@ fn written_in(cluster: &Testbed, file: &FileMap, places: &[(&Mirrors, u64)]) -> 
 }
 
 fn fs(cluster: &Testbed, line: &str) {
+    let began = Instant::now();
     cluster.succeed(["fs"].into_iter().chain(line.split(' ')));
+    eprintln!("`fs {line}` took {:.1?}", began.elapsed());
 }
 
 fn find(cluster: &Testbed, name: &str) -> Arc<FileMap> {

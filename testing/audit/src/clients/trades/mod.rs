@@ -8,9 +8,11 @@ mod drivers;
 mod followers;
 mod instalments;
 mod intruders;
+mod loads;
 mod migrations;
 mod moves;
 mod numbers;
+mod owners;
 mod renumbering;
 mod reservations;
 mod retirements;
@@ -77,6 +79,8 @@ fn charter(trade: Trade) -> Charter {
         Trade::Drivers => drivers::DRIVERS,
         Trade::Stamps => stamps::STAMPS,
         Trade::Strays => strays::STRAYS,
+        Trade::Owners => owners::OWNERS,
+        Trade::Loads => loads::LOADS,
         Trade::Documents => Charter {
             setup: "",
             tickets: None,
