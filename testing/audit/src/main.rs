@@ -1,5 +1,7 @@
 //! The `conclave-audit` command.
 
+#![expect(clippy::disallowed_methods, reason = "this drives real processes in real time")]
+
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};

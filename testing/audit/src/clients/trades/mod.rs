@@ -178,3 +178,23 @@ impl Client {
         (self.instance, self.session) = (self.instance % self.crowd.instances() + 1, None);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    /// The later would replace the earlier's, which only a round with both would show.
+    #[test]
+    fn no_two_trades_make_a_table_of_one_name() {
+        let mut makers = std::collections::BTreeMap::new();
+        for &trade in Trade::value_variants() {
+            let definitions = charter(trade).setup.split("CREATE TABLE ").skip(1);
+            for table in definitions.filter_map(|it| it.split_whitespace().next()) {
+                assert_eq!(makers.insert(table, trade), None, "{trade:?} makes {table} too");
+            }
+        }
+        assert!(makers.contains_key("audit_tills"));
+    }
+}
