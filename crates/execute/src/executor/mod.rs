@@ -296,10 +296,17 @@ impl<'a> Executor<'a> {
         self.origin.is_none() && !self.is_worker()
     }
 
+    /// For work that cannot do without its session. A hub declines it, and at the origin it keeps the statement off the fast path.
     pub fn identity(&self) -> Flow<&'a Identity> {
-        let identity = self.origin.as_ref().ok_or(Stop::declined(Decline::NeedsSession))?.identity;
+        let identity = self.identity_if_here().ok_or(Stop::declined(Decline::NeedsSession))?;
         identity.was_needed.store(true, std::sync::atomic::Ordering::Relaxed);
         Ok(identity)
+    }
+
+    /// For work that goes on without its session on a hub, and so may take the fast path.
+    #[inline]
+    pub fn identity_if_here(&self) -> Option<&'a Identity> {
+        self.origin.as_ref().map(|origin| origin.identity)
     }
 
     /// Forwarded work has none.

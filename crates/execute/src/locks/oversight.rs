@@ -144,13 +144,14 @@ impl Excuses {
 
 impl<'a> Holding<'_, 'a> {
     /// For a call of a `SECURITY DEFINER` routine that is about to begin. Each routine excuses one in a run,
-    /// or else a loop of quick ones would do for a slow one.
+    /// or else a loop of quick ones would do for a slow one. A call on the fast path needs no excuse: it is
+    /// declined before it takes a table lock, and then begins anew in its session.
     pub(crate) fn excuse_call(&mut self, routine: Oid, owner: Option<&str>) -> Option<Excuse<'a>> {
         let is_watched = self.executor.engine.role().is_some() || self.executor.is_overseen();
         if !is_watched || !matches!(self.executor.authority.principal, Principal::Session) {
             return None;
         }
-        let (catalog, identity) = (self.executor.catalog(), self.executor.identity().ok()?);
+        let (catalog, identity) = (self.executor.catalog(), self.executor.identity_if_here()?);
         let is_held = |it: &&Arc<Table>| {
             catalog.table_lock_on(it.storage_id()).is_some_and(|it| self.executor.is_mine(it))
         };
@@ -164,7 +165,7 @@ impl<'a> Holding<'_, 'a> {
 
     /// For the end of a bulk transaction that will hold these tables, in which none of its statements run.
     pub fn excuse_last_round(&self, trees: &[TreeId]) -> Option<impl Drop + use<'a>> {
-        let identity = self.executor.identity().ok()?;
+        let identity = self.executor.identity_if_here()?;
         (self.weakest_title(trees)? == Title::Inserter)
             .then(|| identity.excuses.grant(self.executor.engine.runtime()))?
     }

@@ -380,7 +380,7 @@ async fn reach_end(is_guarded: bool, executor: &mut Executor<'_>) -> Flow<bool> 
 async fn wait_out_exclusive_lock(step: &Step, table: Oid, executor: &mut Executor<'_>) -> Flow<()> {
     let is_query = !executor.work.history.expects_writes
         && matches!(step, Step::Execute(run) if run.bound.as_ref().is_some_and(|it| it.0.is_plain_query()));
-    let identity = executor.identity().ok().filter(|_| is_query);
+    let identity = executor.identity_if_here().filter(|_| is_query);
     let _noted = identity.map(|it| it.activity.note_locked_out_query());
     executor.holding().outlast_table_lock(table).await
 }

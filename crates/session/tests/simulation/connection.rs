@@ -183,6 +183,20 @@ impl Connection {
         self.inbox.error.take().map_or(Ok(rows), Err)
     }
 
+    /// Sends so many calls at once.
+    pub async fn pipeline(&mut self, text: &str, mut left: usize) {
+        let engine = self.engine.clone().unwrap();
+        let call = || CallPart { bytes: 1, form: CallForm::Query(text.as_bytes()), is_last: true };
+        while left > 0 {
+            left -= match self.session.begin_chain(&engine, (0..left).map(|_| call())) {
+                Some(mut chain) => {
+                    self.session.run_chain(&engine, &mut chain, &mut self.inbox).await
+                }
+                None => self.query(text).await.map(|_| 1).unwrap(),
+            };
+        }
+    }
+
     /// Runs statements that must succeed, and returns their rows with spaces between them.
     pub async fn run(&mut self, text: &str) -> String {
         self.query(text).await.unwrap_or_else(|_| panic!("{text}: {:?}", self.inbox.tags)).join(" ")

@@ -42,6 +42,7 @@ mod reports;
 mod reservations;
 mod retries;
 mod rights;
+mod role_calls;
 mod routes;
 mod row_locks;
 mod schema;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use conclave_session::{CallForm, CallPart, Engine, Request};
+use conclave_session::{Engine, Request};
 use conclave_simulator::{World, simulate};
 use conclave_transaction::testing::Cluster;
 use futures::future::join;
@@ -54,17 +54,7 @@ fn a_call_is_counted_once_on_every_path() {
         for _ in 0..6 {
             client.call(ADD).await.unwrap();
         }
-        let (block, mut left) = (format!("BEGIN; {ADD}; COMMIT"), 20);
-        while left > 0 {
-            let call =
-                || CallPart { bytes: 1, form: CallForm::Query(block.as_bytes()), is_last: true };
-            left -= match client.session.begin_chain(&engine, (0..left).map(|_| call())) {
-                Some(mut chain) => {
-                    client.session.run_chain(&engine, &mut chain, &mut client.inbox).await
-                }
-                None => client.query(&block).await.map(|_| 1).unwrap(),
-            };
-        }
+        client.pipeline(&format!("BEGIN; {ADD}; COMMIT"), 20).await;
         assert_eq!(
             client.call("UPDATE t SET n = n + -99 WHERE id IN (3, 3)").await,
             Err("23514".into())

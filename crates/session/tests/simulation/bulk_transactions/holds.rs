@@ -230,6 +230,15 @@ async fn beside(
     statement: &str,
     others: &[&str],
 ) -> (Outcome, Duration) {
+    act_beside(world, setup, async |guest| guest.query(statement).await, others).await
+}
+
+async fn act_beside(
+    world: &World,
+    setup: &str,
+    act: impl AsyncFnOnce(&mut Connection) -> Outcome,
+    others: &[&str],
+) -> (Outcome, Duration) {
     let cluster = start(world).await;
     ledger(&cluster).await.run(setup).await;
     let mut guest = Connection::new(cluster.next_life(2).await.layers, "guest", false);
@@ -244,7 +253,7 @@ async fn beside(
         }
     }));
     let own = async {
-        let outcome = guest.query(statement).await;
+        let outcome = act(&mut guest).await;
         world.sleep(Duration::from_secs(1)).await;
         outcome
     };
@@ -261,6 +270,23 @@ fn a_slow_routine_of_a_role_commits_beside_payments() {
     simulate(0..1, |world| async move {
         let (outcome, _) = beside(&world, SLOW_ROUTINE, "CALL slow(4)", &["CALL pay()"]).await;
         assert_eq!(outcome.err(), None);
+    });
+}
+
+/// The fast path declines the slow call, which is then excused as if it had never been there.
+#[test]
+fn a_routine_that_was_quick_on_the_fast_path_may_be_slow_later() {
+    simulate(0..2, |world| async move {
+        let setup = SLOW_ROUTINE
+            .replace("PERFORM clock", "IF seconds = 0 THEN RETURN; END IF; PERFORM clock");
+        let act = async |guest: &mut Connection| {
+            guest.run("SELECT 1").await;
+            guest.pipeline("CALL slow(0)", 10).await;
+            guest.call("CALL slow(4)").await
+        };
+        let (outcome, longest) = act_beside(&world, &setup, act, &["CALL pay()"]).await;
+        assert_eq!(outcome.err(), None);
+        assert!(longest > Duration::from_secs(3), "it needed no excuse: {longest:?}");
     });
 }
 
