@@ -294,9 +294,10 @@ impl Operator<'_> {
             }
             if !std::mem::replace(&mut has_asked, true) {
                 print(format_args!(
-                    "Waiting for disk {id} at {}. Copy {} to that host, and run `conclave disk {id}` there.\n",
+                    "Waiting for disk {id} at {}. Copy {} to that host, and run `conclave disk {id}` there.\n{}\n",
                     disk.address,
                     self.directory.path().display(),
+                    crate::init::KEEP_AUTHORITY_KEY,
                     id = disk.id,
                 ))?;
             }
@@ -401,7 +402,7 @@ pub fn describe(progress: &Rebalancing) -> String {
     let [moved, total, rate] = [moved_bytes, total_bytes, bytes_per_second].map(|it| ByteSize(*it));
     let emptying: String = leaving.iter().map(|disk| format!(", emptying disk {disk}")).collect();
     let outlook = match obstacle {
-        Some(obstacle) if !progress.has_begun() => return format!("Mending is stuck: {obstacle}."),
+        Some(obstacle) if !progress.has_begun() => return format!("Repair is stuck: {obstacle}."),
         Some(obstacle) => format!("Waiting: {obstacle}"),
         None => {
             let left = Duration::from_secs((total.0 - moved.0).div_ceil(rate.0));

@@ -30,10 +30,10 @@ pub struct Shape {
     /// The SQL port of each machine's first instance. All other ports lie within the next 1,000.
     #[arg(long, default_value_t = Layout::default().port)]
     port: u16,
-    /// Dealt out to the instances in turn.
+    /// Assigned to the instances in turn.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().instance_hosts)]
     instance_hosts: Vec<String>,
-    /// Dealt out to the disks in turn. Disks on one host share a failure group, unless there is
+    /// Assigned to the disks in turn. Disks on one host share a failure group, unless there is
     /// only one host.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_values_t = Layout::default().disk_hosts)]
     disk_hosts: Vec<String>,
@@ -53,7 +53,7 @@ pub struct Shape {
     /// The size of each of those.
     #[arg(long, value_name = "SIZE", default_value_t = Layout::default().vote_disk_size)]
     vote_disk_size: ByteSize,
-    /// Stretch the cluster over sites, which count from 1. They are dealt out to the disks in turn,
+    /// Stretch the cluster over sites, which count from 1. They are assigned to the disks in turn,
     /// as the hosts are. See docs/sites.md.
     #[arg(long, value_name = "SITES", value_delimiter = ',', requires = "instance_sites")]
     disk_sites: Vec<u16>,
@@ -103,12 +103,16 @@ impl Shape {
     }
 }
 
+/// Must follow any advice to copy the cluster's directory to a host.
+pub const KEEP_AUTHORITY_KEY: &str =
+    "Leave secrets/authority.key out of each copy: it signs certificates, and no host needs it.";
+
 pub fn run(runtime: &Runtime, directory: &Directory, shape: &Shape) -> Result<()> {
     let tolerance = create(runtime, directory, shape)?;
     print(format_args!(
         "Wrote {}. On one machine, run `conclave up`. On several, copy that directory to each, run\n\
          `conclave disk ID` for every disk, `conclave format` once, and `conclave instance ID` for\n\
-         every instance.\n{tolerance}\n",
+         every instance.\n{KEEP_AUTHORITY_KEY}\n{tolerance}\n",
         directory.path().display()
     ))
 }

@@ -270,7 +270,14 @@ fn print_environment(directory: &Directory, instance: Option<u16>) -> Result<()>
     }
     let assignments =
         Vec::from_iter(variables.iter().map(|(name, value)| format!("{name}={}", quoted(value))));
-    print(format_args!("export {}\n", assignments.join(" ")))
+    print(format_args!("export {}\n", assignments.join(" ")))?;
+    // What was exported for a cluster with TLS would keep clients out of this one.
+    let demands_tls = std::env::var("PGSSLMODE")
+        .is_ok_and(|mode| matches!(&*mode, "require" | "verify-ca" | "verify-full"));
+    if demands_tls && !deployment.config.tls {
+        print("unset PGSSLMODE PGSSLROOTCERT\n")?;
+    }
+    Ok(())
 }
 
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {

@@ -21,6 +21,9 @@ use crate::secrets::load_and_follow;
 use crate::serve::stop_requested;
 use crate::{ERASE_LINE, local, print, print_json};
 
+/// How long a refusal must last before `follow` reports it. One that ends the command is reported at once.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
+
 /// As in the alert.
 const LONG_LAG: Duration = Duration::from_secs(60);
 
@@ -156,6 +159,13 @@ async fn follow(pair: Pair) -> Result<()> {
         let mut said = state.read(topic);
         loop {
             said = state.wait_for(|now| Some(topic(now)).filter(|it| *it != said)).await;
+            // A switchover causes a refusal, which passes once the relay has turned round.
+            let change = || state.wait_for(|now| (topic(now) != said).then_some(()));
+            if matches!(said, Err(Error::Refused(_)))
+                && pair.runtime.timeout(REFUSAL_PATIENCE, change()).await.is_ok()
+            {
+                continue;
+            }
             match &said {
                 Ok(standby) => print(format_args!("Relaying to the standby {standby}.\n"))?,
                 Err(error) => eprintln!("conclave: the standby is held up: {error}"),

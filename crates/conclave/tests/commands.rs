@@ -54,7 +54,9 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
     assert_fails(run("init --cache lots"), 2, "is not a size");
     assert!(!directory.exists());
 
-    assert!(run("init --port 7000 --instance-hosts db1.invalid,db2.invalid").status.success());
+    let made = run("init --port 7000 --instance-hosts db1.invalid,db2.invalid");
+    assert!(made.status.success());
+    assert!(String::from_utf8(made.stdout).unwrap().contains("Leave secrets/authority.key out"));
     assert_fails(run("init"), 1, "already holds a cluster");
     assert_fails(run("disk 7"), 2, "no disk 7");
     for secret in ["", "cluster-key", "password", "peer.key", "server.key", "authority.key"] {
@@ -72,11 +74,27 @@ fn init_writes_private_secrets_once_and_mistakes_are_explained() {
     let neighbour = expected.replace("db2.invalid PGPORT=7000", "db1.invalid PGPORT=7001");
     assert_eq!(String::from_utf8(run("env --instance 3").stdout).unwrap(), neighbour);
 
+    fs::remove_file(directory.join("secrets/authority.key")).unwrap();
+    assert_fails(run("secrets renew"), 1, "authority.key: it is missing, and is needed to sign");
+
     let config = directory.join("cluster.toml");
     let text = fs::read_to_string(&config).unwrap();
     let line = 1 + text.lines().position(|line| line == "tls = true").unwrap();
     fs::write(&config, text.replace("tls = true", "tls = 1")).unwrap();
     assert_fails(run("instance 1"), 1, &format!("cluster.toml: line {line}:"));
+}
+
+#[test]
+fn env_takes_back_a_demand_for_tls_if_the_cluster_has_none() {
+    let cluster = Testbed::new(PROGRAM, Options { tls: false, ..small() });
+    for (before, after) in [("verify-full", "|"), ("require", "|"), ("disable", "disable|a.pem")] {
+        let script =
+            r#"eval "$("$0" env --dir "$1")" && printf %s "$PGUSER|$PGSSLMODE|$PGSSLROOTCERT""#;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script, PROGRAM]).arg(cluster.directory().as_os_str());
+        let output = shell.env("PGSSLMODE", before).env("PGSSLROOTCERT", "a.pem").output().unwrap();
+        assert_eq!(String::from_utf8(output.stdout).unwrap(), format!("conclave|{after}"));
+    }
 }
 
 #[test]

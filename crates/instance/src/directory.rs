@@ -239,6 +239,13 @@ impl Directory {
         runtime: &Runtime,
         config: &Config,
     ) -> Result<Issuer<'static, KeyPair>, DirectoryError> {
+        let path = self.secret_path("authority.key");
+        if matches!(path.try_exists(), Ok(false)) {
+            return Err(problem_with(&path)(
+                "it is missing, and is needed to sign a certificate; run the command in the directory that `conclave init` wrote, \
+                 or have your own authority sign the certificate",
+            ));
+        }
         let key = KeyPair::from_pem(&self.read_secret("authority.key")?)?;
         let name = authority_name(config);
         let is_ours = |pem: Pem| {

@@ -106,7 +106,7 @@ impl Comparison {
         self.exactly(sql, |peer| peer.query(sql))
     }
 
-    /// For one of the differences that docs/sql.md lists. Conclave's answer must have the line `ours`.
+    /// For one of the differences that docs/differences.md lists. Conclave's answer must have the line `ours`.
     fn differs_in(&mut self, ours: &str, converse: impl Fn(&mut Peer) -> Transcript) {
         let (answer, theirs) = (converse(&mut self.ours), converse(&mut self.theirs));
         if !answer.has(ours) || answer.lines == theirs.lines {

@@ -136,7 +136,7 @@ fn reused_space_reads_as_zeros_and_the_databases_files_can_only_be_listed() {
     cluster.succeed(["check"]);
 }
 
-/// Statements that are each just beyond a limit of docs/sql.md.
+/// Statements that are each just beyond a limit of docs/limits.md.
 fn excesses() -> Vec<(&'static str, String)> {
     let list =
         |count, item: &dyn Fn(usize) -> String| Vec::from_iter((0..count).map(item)).join(", ");

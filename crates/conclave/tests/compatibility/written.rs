@@ -493,7 +493,7 @@ fn an_xid8_goes_with_the_bigints_of_earlier_releases() {
     assert!(peer.query(twin).is_refusal());
 }
 
-/// One of each kind of what `scripts/regress.py` still counts, as docs/sql.md describes them.
+/// One of each kind of what `scripts/regress.py` still counts, as docs/differences.md describes them.
 #[test]
 fn a_view_is_shown_as_written_and_vacuum_runs_in_a_transaction() {
     let mut comparison = Comparison::start();

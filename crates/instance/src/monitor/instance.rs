@@ -215,7 +215,7 @@ fn last_eviction(page: &mut Exposition, history: &[EpochSummary]) {
 fn scrub(page: &mut Exposition, scrub: &Scrub) {
     let remaining = scrub.running.as_ref().map_or(0, |pass| pass.total_bytes - pass.done_bytes);
     page.one("conclave_cluster_scrub_remaining_bytes", "What the running scrub has yet to check.", remaining);
-    page.one("conclave_cluster_scrub_repairs_total", "Blocks that had a damaged copy, and were mended.", scrub.repaired_total);
+    page.one("conclave_cluster_scrub_repairs_total", "Blocks that had a damaged copy, and were repaired.", scrub.repaired_total);
     page.one("conclave_cluster_scrub_unrepairable_blocks", "Damage that the running or the last scrub could not mend.", scrub.unrepairable());
     if let Some(ended) = scrub.last.as_ref().and_then(|pass| pass.ended_unix_ms) {
         page.one("conclave_cluster_last_scrub_timestamp_seconds", "When a scrub last finished.", ended / 1000);
