@@ -11,4 +11,5 @@ Running the manual's examples showed it.
 
 The definition is locked first, as `TRUNCATE` does. A transaction that has written the table skips it: `ALTER TABLE` waits for that one anyway, and it would queue behind the change that waits for it.
 
-The exempt report reads the old schema and rows through an added, dropped, renamed or retyped column. A test shows that for each.
+**Tried with the real `pg_dump`,** stopped in one table while another of 100 or 300,000 rows was altered. After an added, dropped or renamed column, or a renamed table, the dump was the same as one from before.
+After a change of type or a new `serial` column it failed with 40001, like any snapshot under a bulk change. A wrong guess: the simulated test, with one row, had suggested that it outlives those too. That is now a known issue.

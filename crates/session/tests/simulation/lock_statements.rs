@@ -272,6 +272,24 @@ fn a_report_that_locks_after_its_first_query_holds_up_no_alter_table_and_sees_no
     }
 }
 
+/// In PostgreSQL the change waits for the dump, and all writers behind it.
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_dump_outlives_the_rewrite_of_a_table() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; INSERT INTO t (n) SELECT generate_series(1, 3000)")).await;
+        a.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM pg_class")
+            .await;
+        a.run("LOCK t IN ACCESS SHARE MODE").await;
+        let dump = async {
+            world.sleep(Duration::from_secs(10)).await;
+            a.run("SELECT sum(n) FROM t; COMMIT").await
+        };
+        join(b.run("ALTER TABLE t ALTER n TYPE text USING n + 1"), dump).await;
+    });
+}
+
 #[test]
 fn an_insert_waits_for_an_open_truncate_and_outlives_it() {
     simulate(0..2, |world| async move {
