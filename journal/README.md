@@ -1065,6 +1065,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1212. What reports and its own clients cost the hub](decisions/1212-what-reports-and-clients-cost-the-hub.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
+- [1230. Only pages that leave just after they came count as a fight](decisions/1230-only-brief-stays-count-as-a-fight.md), found by [sixteen instances against four](checks/sixteen-against-four.md)
 - [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
 - [1102. Freed pages stay with their home](decisions/1102-freed-pages-stay-with-their-home.md)
 - [1103. The log's wait was not shortened](decisions/1103-the-logs-wait-was-not-shortened.md)

@@ -57,6 +57,9 @@ counters! {
     transfers_out,
     /// Those of them that were sent as a lock alone, because the receiver had a warm spare copy.
     lock_only_transfers_out,
+    /// Those of them that had come from another cache only just before.
+    #[serde(skip)]
+    contended_transfers_out,
     /// Bytes of another instance's log that were read as its warm spare.
     followed_bytes,
     /// Copies borrowed from another cache or from disk.

@@ -158,6 +158,9 @@ impl Recall {
             locks.context.counters.lock_only_transfers_out.add(1);
         }
         locks.context.counters.transfers_out.add(1);
+        if visit.held.has_just_arrived(locks.context.runtime.now()) {
+            locks.context.counters.contended_transfers_out.add(1);
+        }
         match mode {
             Mode::Shared => visit.held.lock = Some(Mode::Shared),
             Mode::Exclusive => visit.unlock(&mut contents),

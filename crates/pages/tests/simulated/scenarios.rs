@@ -45,6 +45,30 @@ fn dirty_pages_move_between_caches_without_the_disk() {
 }
 
 #[test]
+fn only_a_page_that_leaves_just_after_it_came_is_contended() {
+    simulate(0..2, |world| async move {
+        let rig = quiet(&world, Setup::small(100)).await;
+        let counts = || {
+            let statistics = rig.life(2).layers.statistics();
+            (statistics.transfers_in, statistics.transfers_out, statistics.contended_transfers_out)
+        };
+        for (node, page) in [(1, 0), (2, 0), (1, 1), (2, 2)] {
+            change(&rig, node, PageId(page)).await.unwrap();
+        }
+        world.sleep(2 * SECOND).await;
+        // Node 2 takes over some work, while its earlier work goes elsewhere.
+        for (node, page) in [(2, 1), (3, 0), (3, 2)] {
+            change(&rig, node, PageId(page)).await.unwrap();
+        }
+        assert_eq!(counts(), (2, 2, 0));
+        for node in [1, 2, 1] {
+            change(&rig, node, PageId(1)).await.unwrap();
+        }
+        assert_eq!(counts(), (3, 4, 2));
+    });
+}
+
+#[test]
 fn a_borrower_leaves_the_lock_with_the_writer() {
     simulate(0..2, |world| async move {
         let rig = quiet(&world, Setup::small(100)).await;

@@ -52,8 +52,10 @@ pub(super) struct Load {
     /// Checks by transactions that were not committing writes.
     pub readers: u64,
     pub pages_read: u64,
-    /// From other caches, and to them.
+    /// From other caches.
     pub pages_in: u64,
+    /// To other caches, just after they had come. Pages that are left over from earlier work do not count: they
+    /// leave one by one, for as long as their new home takes to need them.
     pub pages_out: u64,
     /// At the end.
     pub pages_cached: u64,
@@ -67,7 +69,7 @@ impl Load {
             readers: counts.checks,
             pages_read: pages.pages_read,
             pages_in: pages.transfers_in,
-            pages_out: pages.transfers_out,
+            pages_out: pages.contended_transfers_out,
             pages_cached: pages.cached_pages,
         }
     }

@@ -9,6 +9,7 @@ mod visit;
 
 use std::sync::Arc;
 
+use conclave_runtime::Instant;
 use conclave_types::{Epoch, HashMap};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -43,6 +44,26 @@ pub(crate) struct Held {
     pub lock: Option<Mode>,
     /// Whether this instance was the last to hold the page exclusively.
     pub is_owner: bool,
+    /// The second in which the page last came from another cache. It wraps, which can only miscount a page.
+    arrived: Option<u16>,
+}
+
+impl Held {
+    /// A page that leaves within one or two seconds of its arrival is wanted in two places.
+    const SECONDS_OF_A_BRIEF_STAY: u16 = 2;
+
+    fn second(now: Instant) -> u16 {
+        now.duration_since(Instant::default()).as_secs() as u16
+    }
+
+    fn note_arrival(&mut self, now: Instant) {
+        self.arrived = Some(Self::second(now));
+    }
+
+    pub fn has_just_arrived(&self, now: Instant) -> bool {
+        let stay = self.arrived.map(|arrived| Self::second(now).wrapping_sub(arrived));
+        stay.is_some_and(|seconds| seconds < Self::SECONDS_OF_A_BRIEF_STAY)
+    }
 }
 
 #[derive(Default)]

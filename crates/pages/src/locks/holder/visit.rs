@@ -250,6 +250,7 @@ impl<'a> Visit<'a> {
                     _ => image::unpack(image, it.body_mut()),
                 });
                 self.frame().give_credit();
+                self.held.note_arrival(self.locks.context.runtime.now());
                 self.locks.context.counters.transfers_in.add(1);
                 if generation == self.roster.generation {
                     self.tell_directory(ToDirectory::Received);
