@@ -205,7 +205,10 @@ class Cluster(ExitStack):
             instance.wait()
         configuration.write_text(plain + "[tuning]\nslow_instance_ms = 0\n")
         options = "--tool=callgrind --instr-atstart=no --fair-sched=yes --separate-threads=yes --collect-bus=yes"
-        self.start(["valgrind", *options.split(), f"--callgrind-out-file={self.directory}/%p"])
+        shim = self.directory / "shim.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, ROOT / "scripts/valgrind-shim.c"], check=True)
+        valgrind = ["valgrind", *options.split(), f"--callgrind-out-file={self.directory}/%p"]
+        self.start(["env", f"LD_PRELOAD={shim}", *valgrind])
         self.connect()
         self.connections[0].execute("SELECT sum(balance) FROM accounts")
         # All the code is now translated anew. A hub that had been busy would be evicted for that silence.
