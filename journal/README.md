@@ -1060,6 +1060,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1020. Packing the rows of a log by column](decisions/1020-packing-rows-by-column.md)
 - [1021. Thrifty merges](decisions/1021-thrifty-merges.md)
 - [What loads between machines waited for](decisions/1160-loads-between-machines.md)
+- [What makes the bad seconds on a history](decisions/1170-what-makes-the-bad-seconds-on-a-history.md)
 - [1210. Short moves share a pipeline](decisions/1210-short-moves-share-a-pipeline.md)
 - [1211. Filters are loaded with as many reads as the readers have](decisions/1211-filters-keep-up-with-readers.md)
 - [1212. What reports and its own clients cost the hub](decisions/1212-what-reports-and-clients-cost-the-hub.md)
