@@ -43,7 +43,7 @@ impl Engine {
         let relations = catalog.tables().flat_map(|table| {
             table.paths().map(|path| (table.tree_of(path), relation_name(table, path)))
         });
-        relations.chain(catalog.sequences().map(|it| (it.tree, it.name.to_string()))).collect()
+        relations.chain(catalog.sequences().map(|it| (it.tree, dotted(&it.name)))).collect()
     }
 }
 
@@ -54,7 +54,12 @@ fn owner(catalog: &Catalog, tree: TreeId) -> Option<(&Table, Path)> {
 }
 
 fn relation_name(table: &Table, path: Path) -> String {
-    if path == Path::Primary { &table.name } else { table.name_of(path) }.to_owned()
+    dotted(if path == Path::Primary { &table.name } else { table.name_of(path) })
+}
+
+/// Outside `public`, a catalog's key has a zero byte after its schema, which no client may be sent.
+fn dotted(key: &str) -> String {
+    key.replace('\0', ".")
 }
 
 /// The key at which a scan began may have only some of its columns, or none.
