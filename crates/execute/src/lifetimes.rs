@@ -32,6 +32,10 @@ pub struct Request {
     pub is_chained: bool,
     /// Only its last step runs anything.
     pub is_one_statement: bool,
+    /// It is a whole transaction of one statement, and is committed as soon as that has ended.
+    pub ends_with_statement: bool,
+    /// An attempt has had to take locks or passes before a draw, and so before it knew all that it would need.
+    pub locks_for_draws: bool,
     pub answered_steps: usize,
     /// When it came, unless it began the transaction.
     pub arrived: Option<i64>,

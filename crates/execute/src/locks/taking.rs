@@ -168,6 +168,8 @@ impl Locking<'_, '_> {
     }
 
     async fn wait_before_draw(&mut self, may_watch: bool) -> Flow<()> {
+        self.executor.work.request.locks_for_draws =
+            !self.executor.engine.runtime().planted(Bug("DrawingBatchesLeaveTheirQueue"));
         let (work, engine) = (&*self.executor.work, self.executor.engine);
         if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
             self.take_passes().await?;
@@ -327,8 +329,12 @@ impl Locking<'_, '_> {
         claims: &[Claim],
         manner: Manner,
     ) -> Flow<Result<Taken, Refusal>> {
-        // No page is kept from others meanwhile.
-        self.executor.work.transaction.let_go();
+        // No page is kept from others meanwhile. If one that locks for its draws also left the serial queue, all behind
+        // it would begin, and each would hold a few rows that the others need.
+        match self.executor.work.request.locks_for_draws {
+            true => self.executor.work.transaction.let_go_of_leaves(),
+            false => self.executor.work.transaction.let_go(),
+        }
         let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::RowQueue);
         let outcome = if self.executor.origin.is_some() {
             let outcome = Box::pin(self.await_locks(locker, claims, manner)).await;

@@ -34,7 +34,7 @@ impl Spending {
         Ok(())
     }
 
-    pub(crate) fn lost_runs(&self) -> u32 {
+    pub fn lost_runs(&self) -> u32 {
         self.lost_runs
     }
 

@@ -27,6 +27,9 @@ use crate::step::Step;
 /// How long a replay that has been interrupted may wait for a lock, to save its savepoints.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 
+/// One statement may loop over many rows. That shows only in how often it is lost in a deadlock.
+const LOST_RUNS_OF_WIDE: u32 = 3;
+
 /// What the attempts of one request on one instance share.
 #[derive(Default)]
 struct Series<'a, 'o> {
@@ -204,6 +207,11 @@ impl Script {
                 Err(further) if next.from == Start::NewStatements => {
                     (stop, series.statements) = (further, None);
                 }
+                // Only now, since beginning anew leaves the serial queue.
+                Ok(()) if cause == RetryCause::YieldedLocks && self.would_deadlock_again() => {
+                    self.queue_after_deadlock(engine, series).await;
+                    return Ok(());
+                }
                 outcome => return outcome,
             }
         }
@@ -374,20 +382,45 @@ impl Script {
         interruptible(engine, identity, deadline, entering).await;
     }
 
+    async fn queue_after_deadlock(&mut self, engine: &Engine, series: &mut Series<'_, '_>) {
+        engine.runtime().probe("sql: a wide transaction queued after a deadlock");
+        let deadline = self.deadlines(engine.runtime()).statement;
+        let entering = self.work.transaction.enter_serial_queue();
+        match &series.origin {
+            // The next attempt notices a cancel, or that the time is up.
+            Some(origin) => _ = interruptible(engine, origin.identity, deadline, entering).await,
+            None => entering.await,
+        }
+    }
+
     /// Whether the transaction has many statements, and may wait in a serial queue.
     #[inline]
     fn is_wide(&self) -> bool {
+        self.has_many_statements() && self.may_queue()
+    }
+
+    #[inline]
+    fn has_many_statements(&self) -> bool {
         self.steps.len() >= WIDE_STATEMENTS
-            && self.may_queue()
             && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
+    }
+
+    /// For one that has just given up all its locks. Wide ones that take theirs as they go do so in no common order.
+    fn would_deadlock_again(&self) -> bool {
+        self.work.request.locks_for_draws
+            && (self.has_many_statements()
+                || self.work.tape.spending.lost_runs() >= LOST_RUNS_OF_WIDE)
+            && self.is_whole()
+            && !self.work.locks.are_told
     }
 
     /// Whether nobody can be waiting for the transaction.
     fn may_queue(&self) -> bool {
-        self.first == 0
-            && !self.work.request.is_interactive
-            && self.work.locks.locker().is_none()
-            && !self.work.is_bulk_transaction()
+        self.is_whole() && self.work.locks.locker().is_none()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.first == 0 && !self.work.request.is_interactive && !self.work.is_bulk_transaction()
     }
 
     /// All that the transaction will use, if that can be told.

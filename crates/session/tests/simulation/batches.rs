@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use conclave_routing::Router;
+use conclave_runtime::Bug;
 use conclave_session::{Engine, Request};
-use conclave_simulator::{World, simulate};
+use conclave_simulator::{World, catch_bug_by, simulate};
 use conclave_transaction::Settings;
 use conclave_transaction::testing::{self, Cluster};
 use futures::future::{join, join_all};
@@ -54,6 +55,57 @@ fn batches_on_hot_rows_run_one_at_a_time() {
         );
     })
     .assert_reached(&["transaction: entered the lane"]);
+}
+
+/// Each draw must lie within the tenure of the locks before it, so a batch that has lost takes those as it goes.
+async fn batches_draw(world: World, is_one_call: bool) {
+    const BATCHES: u16 = 24;
+    const CALLS: usize = 100;
+    const PAY: &str = "WITH paid AS (UPDATE t SET n = n + 1 WHERE id = $1 RETURNING id, n)
+                           INSERT INTO log SELECT nextval('s'), id, n FROM paid";
+    let (cluster, mut a, _) = hot_table(&world).await;
+    a.run("CREATE TABLE log (number int PRIMARY KEY, id int, n int)").await;
+    a.run("INSERT INTO t SELECT generate_series(10, 29), 0").await;
+    a.run(&format!(
+        "CREATE PROCEDURE pay_all(ids int[]) LANGUAGE plpgsql AS $$ DECLARE one int;
+         BEGIN FOREACH one IN ARRAY ids LOOP {}; END LOOP; END $$",
+        PAY.replace("$1", "one")
+    ))
+    .await;
+    join_all((0..BATCHES).map(async |client| {
+        let rows = Vec::from_iter((0..CALLS).map(|_| world.random_in(10..30) as i64));
+        let mut client = connect(&cluster, 1 + client % 3).await;
+        if is_one_call {
+            client.run(&format!("CALL pay_all(ARRAY{rows:?})")).await;
+        } else {
+            let calls = rows.into_iter().flat_map(|id| extended(PAY, &[id], 0));
+            client.send(calls.chain([Request::Sync])).await.unwrap();
+        }
+    }))
+    .await;
+    let ranked = "SELECT n, rank() OVER (PARTITION BY id ORDER BY number) FROM log";
+    let in_order = a.run(&format!("SELECT count(*) FROM ({ranked}) r WHERE n = rank")).await;
+    assert_eq!(in_order, (usize::from(BATCHES) * CALLS).to_string());
+    let deadlocks = world.probe_count("sql: let go of its locks in a deadlock");
+    assert!(deadlocks <= 6 * u64::from(BATCHES), "{deadlocks} runs were lost in deadlocks");
+}
+
+#[test]
+fn batches_that_draw_do_not_keep_deadlocking() {
+    for is_one_call in [false, true] {
+        simulate(0..4, |world| batches_draw(world, is_one_call))
+            .assert_reached(&["sql: a wide transaction queued after a deadlock"]);
+    }
+}
+
+#[test]
+fn batches_that_draw_outside_the_serial_queue_are_caught() {
+    for is_one_call in [false, true] {
+        let bug = Bug("DrawingBatchesLeaveTheirQueue");
+        catch_bug_by(bug, &["lost in deadlocks", "57P03"], 0..4, |world| {
+            batches_draw(world, is_one_call)
+        });
+    }
 }
 
 /// A hub declines each call for its `work`, so they meet at their origins.

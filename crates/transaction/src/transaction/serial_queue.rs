@@ -2,7 +2,7 @@
 //!
 //! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the serial queue
 //! takes a priority at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
-//! validated, or has to wait for a lock.
+//! validated, or has to wait for a lock at its commit. One that takes its locks as it goes, for its draws, stays while it waits.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -87,7 +87,7 @@ impl Transaction {
         }
     }
 
-    /// For a wide writer that has met a conflict, before its [`Self::restart`].
+    /// For a wide writer that has met a conflict, before its [`Self::restart`], or has given up its locks in a deadlock.
     pub async fn enter_serial_queue(&mut self) {
         let serial_queue = &self.database.0.priorities.serial_queue;
         if self.serial_queue.is_none() {
