@@ -55,7 +55,9 @@ impl Executor<'_> {
             && (matches!(name, "application_name" | "lock_timeout")
                 || configuration.lacks_name(name));
         let fits = value.is_some_and(|value| configuration.can_be_lent_with(name, value));
-        match fits && is_set_by_hubs(name, is_local) && !is_urgent {
+        // It would limit only later statements, and there are none.
+        let is_moot = is_local && name == "statement_timeout" && work.request.ends_with_statement;
+        match fits && (is_set_by_hubs(name, is_local) || is_moot) && !is_urgent {
             true => self.session().cloned(),
             false => Ok(self.identity()?.facts.clone()),
         }

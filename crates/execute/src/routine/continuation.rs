@@ -7,7 +7,7 @@ use conclave_plan::plan::Slot;
 use conclave_plan::routine::{Findings, Program, Source};
 use conclave_plan::stop::{Flow, unsupported};
 use conclave_runtime::Instant;
-use conclave_value::{DeclaredType, SqlError, SqlState, Value};
+use conclave_value::{DeclaredType, Encoding, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 
 use super::cursors::OpenCursor;
@@ -42,7 +42,20 @@ impl Interpreter<'_, '_> {
         frame: &mut Frame,
     ) -> Flow<()> {
         let Self { executor, activation } = self;
-        executor.identity()?;
+        // A hub has no continuations, but its own commit serves if nothing can tell the two apart. Only another
+        // encoding could make the routine's result fail.
+        let is_last = commits
+            && executor.work.request.ends_with_statement
+            && executor.runs_alone
+            && activation.is_outermost
+            && executor.work.context.encoding == Encoding::Utf8
+            && program.only_returns_from(activation.position);
+        if !is_last {
+            executor.identity()?;
+        } else if executor.origin.is_none() {
+            executor.engine.runtime().probe("sql: a hub's commit served for a routine's");
+            return Ok(());
+        }
         if !executor.runs_alone {
             let state = SqlState::parse("2D000").expect("it is a code");
             return Err(SqlError::new(state, "invalid transaction termination").into());
@@ -85,7 +98,6 @@ impl Interpreter<'_, '_> {
 impl Continuation {
     /// Adds the routine's result to `rows`, unless it leaves another continuation.
     pub async fn run(&self, executor: &mut Executor<'_>, rows: &mut RowStore) -> Flow<()> {
-        executor.identity()?;
         (executor.runs_alone, executor.deadline) = (true, self.deadline);
         let program = recompile(
             (&self.source, &self.borrowed_types),

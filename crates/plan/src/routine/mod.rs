@@ -324,6 +324,23 @@ impl Program {
         self.instructions.iter().all(keeps) && !self.uses.iter().flatten().any(|it| it.may_set_path)
     }
 
+    /// Whether all that it does from this position on is to return its variables.
+    pub fn only_returns_from(&self, mut position: usize) -> bool {
+        let is_variable = |it: &Expression| matches!(it.operation, Operation::Slot(_));
+        loop {
+            position = match self.instructions.get(position) {
+                None => return true,
+                Some(&Instruction::Jump(target)) if target > position => target,
+                Some(Instruction::Emit(values)) if values.iter().all(is_variable) => position + 1,
+                Some(_) => return false,
+            };
+        }
+    }
+
+    pub fn ends_transactions(&self) -> bool {
+        self.instructions.iter().any(|it| matches!(it, Instruction::EndTransaction { .. }))
+    }
+
     /// Whether the instruction at this position is within a block that has handlers.
     pub fn is_protected(&self, position: usize) -> bool {
         let protects = |it: &Instruction| matches!(it, Instruction::Protect(it) if it.body.contains(&position));

@@ -30,6 +30,9 @@ impl Script {
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<()> {
+        let request = &mut self.work.request;
+        request.ends_with_statement =
+            self.closes && self.first == 0 && (self.steps.len() == 1 || request.is_one_statement);
         if start == 0 && !self.work.request.is_interactive && !self.work.wants_snapshot() {
             self.work.transaction.prefetch(access_set).await?;
         }

@@ -6,8 +6,10 @@ use conclave_execute::executor::{Interrupts, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
 use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity};
+use conclave_plan::catalog::Catalog;
 use conclave_plan::configuration::Isolation;
 use conclave_plan::plan::effort::PREDICTING_FUEL;
+use conclave_plan::plan::{Body, Plan};
 use conclave_plan::stop::{Abort, Detour, Flow, Stop};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
@@ -130,6 +132,8 @@ impl Script {
     /// Notes the rows that the steps from `start` on will touch, and says whether another instance
     /// could run them.
     pub fn predict(&mut self, engine: &Engine, start: usize, access_set: &mut AccessSet) -> bool {
+        // A hub is not sent those steps, and would let a routine commit although it must be the last.
+        let ends_with_framing = self.steps.last().is_some_and(Step::is_framing);
         let work = &mut self.work;
         // The earlier steps would be bound to other tables than they have used.
         if start < self.first
@@ -183,6 +187,7 @@ impl Script {
                         return false;
                     }
                     is_forwardable &= plan.is_forwardable()
+                        && !(ends_with_framing && may_end_transaction(plan, catalog))
                         && !plan.may_be_misread_at(level)
                         && (takes_all_rows || plan.fields.is_none());
                     (only_reads, scans) =
@@ -213,6 +218,12 @@ impl Script {
         let trees: smallvec::SmallVec<[_; 4]> = tables.flat_map(|table| table.trees()).collect();
         self.work.transaction.expect_trees(&trees);
     }
+}
+
+fn may_end_transaction(plan: &Plan, catalog: &Catalog) -> bool {
+    let Body::Call(call) = &plan.body else { return false };
+    let program = fuel::within(PREDICTING_FUEL, || catalog.program(call.routine));
+    program.and_then(Result::ok).is_none_or(|it| it.ends_transactions())
 }
 
 /// Whether it is a statement that has no plan, and that a hub can run.

@@ -1,10 +1,12 @@
 //! What is predicted of a statement, where that sends it, and what is shown of both.
 
+use conclave_plan::protocol::Target;
+use conclave_session::Request;
 use conclave_simulator::simulate;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, extended};
 use crate::pair;
-use crate::statistics::away_from_home;
+use crate::statistics::{away_from_home, shown};
 
 /// The part of `EXPLAIN VERBOSE` that begins with `label`.
 async fn explained(client: &mut Connection, statement: &str, label: &str) -> String {
@@ -113,16 +115,122 @@ fn one_stopped_run_teaches_a_statement_its_tables_and_moved_pages_are_counted() 
         for _ in 0..5 {
             client.run("CALL opaque()").await;
         }
-        let shown = async |client: &mut Connection, columns: &str, query: &str| {
-            let row = format!("concat_ws(' ', {columns})");
-            client
-                .run(&format!("SELECT {row} FROM pg_stat_statements WHERE query LIKE '{query}'"))
-                .await
-        };
-        let columns = "home_calls, failed_attempt_causes, unpredicted_relations, moved_pages";
+        let columns =
+            "concat_ws(' ', home_calls, failed_attempt_causes, unpredicted_relations, moved_pages)";
         assert_eq!(shown(&mut client, columns, "CALL%").await, r#"5 {"home_moved": 1} {"t": 1} 0"#);
         // Only its origin can run this.
         client.run(&format!("DO $$ BEGIN {change}; END $$")).await;
         assert_eq!(shown(&mut client, "moved_page_relations", "DO%").await, r#"{"t": 1}"#);
+    });
+}
+
+#[test]
+fn relations_are_shown_with_their_schemas() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE SCHEMA bank; CREATE TABLE bank.t (id int PRIMARY KEY, n int)").await;
+        a.run("INSERT INTO bank.t VALUES (1, 0)").await;
+        b.run("DO $$ BEGIN UPDATE bank.t SET n = 1 WHERE id = 1; END $$").await;
+        let moved = shown(&mut b, "moved_page_relations", "DO%").await;
+        assert!(moved.contains(r#""bank.t": "#), "{moved}");
+        let unkeyed = "UPDATE bank.t SET n = 2 WHERE id = (SELECT length(version()))";
+        assert_eq!(explained(&mut b, unkeyed, "Keys Not Predicted: ").await, "bank.t");
+    });
+}
+
+/// Each follows an update of `TABLE`, and says whether a home can run it.
+const ENDINGS: [(&str, bool); 12] = [
+    ("COMMIT;", true),
+    ("IF v > 0 THEN COMMIT; RETURN; END IF; RAISE 'no';", true),
+    ("SET LOCAL statement_timeout = '5s';", true),
+    ("PERFORM set_config('statement_timeout', '5s', true); COMMIT;", true),
+    ("SET statement_timeout = '7s';", false),
+    ("ROLLBACK;", false),
+    ("COMMIT; RAISE 'no';", false),
+    ("COMMIT; v = v / 0;", false),
+    ("COMMIT; UPDATE TABLE SET n = n + 1 WHERE id = 1; ROLLBACK;", false),
+    ("FOR i IN 1..2 LOOP v = 1 / (2 - i); COMMIT; END LOOP;", false),
+    ("BEGIN COMMIT; EXCEPTION WHEN division_by_zero THEN NULL; END;", false),
+    ("CALL commits();", false),
+];
+
+/// What a client is told of each way to send a call, and what that leaves in the table and the session.
+async fn record_of_calls(client: &mut Connection, table: &str, ending: &str) -> Vec<String> {
+    let (call, mut record) = (format!("CALL pay_{table}(0)"), Vec::new());
+    client
+        .run(&format!(
+            "CREATE OR REPLACE PROCEDURE pay_{table}(INOUT v int) LANGUAGE plpgsql AS $$ BEGIN
+                 UPDATE {table} SET n = n + 1 WHERE id = 1 RETURNING n INTO v; {} END $$;
+             UPDATE {table} SET n = 0 WHERE id = 1; RESET statement_timeout",
+            ending.replace("TABLE", table)
+        ))
+        .await;
+    let portal = || extended(&call, &[], 0).into_iter();
+    for form in 0..14 {
+        let outcome = match form {
+            0..8 => client.call(&call).await,
+            8 => client.send(portal().chain([Request::Sync])).await,
+            9 => client.send(portal().chain(portal()).chain([Request::Sync])).await,
+            10 => {
+                let close = Request::Close(Target::Portal(Default::default()));
+                client.send(portal().chain([close, Request::Sync])).await
+            }
+            11 => client.call(&format!("BEGIN; {call}; COMMIT")).await,
+            12 => client.call(&format!("COMMIT; {call}")).await,
+            _ => client.call(&format!("{call}; SELECT 1 / 0")).await,
+        };
+        client.run("ROLLBACK").await;
+        let state =
+            format!("SELECT n, current_setting('statement_timeout') FROM {table} WHERE id = 1");
+        record.push(format!("{form}: {outcome:?}, {}", client.run(&state).await));
+    }
+    record
+}
+
+#[test]
+fn a_home_runs_a_last_commit_or_a_local_timeout_and_answers_as_the_origin_would() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, _) = away_from_home(&world).await;
+        client
+            .run("CREATE TABLE cold (id int PRIMARY KEY, n int); INSERT INTO cold VALUES (1)")
+            .await;
+        client.run("CREATE PROCEDURE commits() LANGUAGE plpgsql AS $$ BEGIN COMMIT; END $$").await;
+        for (ending, runs_at_home) in ENDINGS {
+            client.run("SELECT pg_stat_statements_reset()").await;
+            let at_origin = record_of_calls(&mut client, "cold", ending).await;
+            assert_eq!(record_of_calls(&mut client, "t", ending).await, at_origin, "{ending}");
+            assert_ne!(shown(&mut client, "home_calls > 0", "CALL pay_cold%").await, "t");
+            let at_home = shown(&mut client, "home_calls >= 8", "CALL pay_t%").await;
+            assert_eq!(at_home == "t", runs_at_home, "{ending}");
+        }
+    })
+    .assert_reached(&["sql: a hub's commit served for a routine's"]);
+}
+
+#[test]
+fn calls_that_a_home_could_run_take_the_fast_path_at_their_origin_too() {
+    simulate(0..2, |world| async move {
+        world.configure(|settings| settings.buggify = false);
+        let (cluster, mut administrator, _) = pair(&world).await;
+        administrator.run("CREATE USER bank PASSWORD 'x'").await;
+        administrator
+            .run("CREATE TABLE t (id int PRIMARY KEY, n int); GRANT ALL ON t TO bank")
+            .await;
+        administrator.run("INSERT INTO t VALUES (1, 0)").await;
+        for (name, ending) in
+            [("committed", "COMMIT;"), ("limited", "SET LOCAL statement_timeout = '5s';")]
+        {
+            let body = format!("BEGIN UPDATE t SET n = n + 1 WHERE id = 1; {ending} END");
+            let head = format!("CREATE PROCEDURE {name}() LANGUAGE plpgsql");
+            administrator.run(&format!("{head} AS $$ {body} $$")).await;
+            let mut bank = Connection::new(cluster.next_life(1).await.layers, "bank", false);
+            for _ in 0..12 {
+                bank.call(&format!("CALL {name}()")).await.unwrap();
+            }
+            let columns = "calls, home_calls, fast_path_calls > 5";
+            let counts = shown(&mut administrator, columns, &format!("CALL {name}%")).await;
+            assert_eq!(counts, "12|0|t", "{name}");
+        }
+        assert_eq!(administrator.run("SELECT n FROM t").await, "24");
     });
 }

@@ -15,7 +15,7 @@ const ADD: &str = "UPDATE t SET n = n + 1 WHERE id IN (1, 2)";
 const ADDS: &str = "UPDATE t SET n = n + $_ WHERE id IN%";
 
 /// Of the statements whose texts are like the pattern.
-async fn shown(watcher: &mut Connection, columns: &str, pattern: &str) -> String {
+pub async fn shown(watcher: &mut Connection, columns: &str, pattern: &str) -> String {
     let rows = format!("SELECT {columns} FROM pg_stat_statements WHERE query LIKE '{pattern}'");
     watcher.run(&format!("{rows} ORDER BY query")).await
 }
