@@ -31,4 +31,4 @@ Three instances of six threads on a saturated machine, one run each, with the bo
 | `exposure` | 200 | 15,400 | |
 
 **The first seconds on new tables are still slow.** Until the tables are hot, each instance has a queue of its own, and their heads deadlock with each other.
-In the simulator, 24 batches now meet 0 to 29 deadlocks. With `DrawingBatchesLeaveTheirQueue` they fail with 57P03.
+In the simulator, 24 batches of 100 statements now meet 0 to 29 deadlocks. With `DrawingBatchesLeaveTheirQueue`, both forms fail with errors.

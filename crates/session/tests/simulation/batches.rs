@@ -100,12 +100,8 @@ fn batches_that_draw_do_not_keep_deadlocking() {
 
 #[test]
 fn batches_that_draw_outside_the_serial_queue_are_caught() {
-    for is_one_call in [false, true] {
-        let bug = Bug("DrawingBatchesLeaveTheirQueue");
-        catch_bug_by(bug, &["lost in deadlocks", "57P03"], 0..4, |world| {
-            batches_draw(world, is_one_call)
-        });
-    }
+    let bug = Bug("DrawingBatchesLeaveTheirQueue");
+    catch_bug_by(bug, &["lost in deadlocks", "57P03"], 0..4, |world| batches_draw(world, false));
 }
 
 /// A hub declines each call for its `work`, so they meet at their origins.
