@@ -21,8 +21,8 @@ use crate::secrets::load_and_follow;
 use crate::serve::stop_requested;
 use crate::{ERASE_LINE, local, print, print_json};
 
-/// How long a refusal must last before `follow` reports it. One that ends the command is reported at once.
-const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
+/// How long trouble must last before `follow` reports it. An error that ends the command is reported at once.
+const TROUBLE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// As in the alert.
 const LONG_LAG: Duration = Duration::from_secs(60);
@@ -159,11 +159,9 @@ async fn follow(pair: Pair) -> Result<()> {
         let mut said = state.read(topic);
         loop {
             said = state.wait_for(|now| Some(topic(now)).filter(|it| *it != said)).await;
-            // A switchover causes a refusal, which passes once the relay has turned round.
-            let change = || state.wait_for(|now| (topic(now) != said).then_some(()));
-            if matches!(said, Err(Error::Refused(_)))
-                && pair.runtime.timeout(REFUSAL_PATIENCE, change()).await.is_ok()
-            {
+            // A healthy switchover breaks the relay too, until that has turned round.
+            let recovery = || state.wait_for(|now| now.is_ok().then_some(()));
+            if said.is_err() && pair.runtime.timeout(TROUBLE_PATIENCE, recovery()).await.is_ok() {
                 continue;
             }
             match &said {
