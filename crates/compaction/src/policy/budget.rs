@@ -21,6 +21,8 @@ const TICKS_REMEMBERED: u32 = 20;
 
 /// The next hub hears of so many trees.
 const HANDED_OVER_MAX: usize = 16;
+/// A larger count would make no flush come sooner, and sums of such might overflow.
+const INHERITED_BYTES_MAX: u64 = 1 << 40;
 
 /// How each tree has grown since its last flush.
 #[derive(Default)]
@@ -77,8 +79,19 @@ impl Budget {
 
     /// Takes what an earlier hub had counted. That comes twice if the hub is still alive, as its
     /// handover and in its report, and a sum of the two would double with each change of hub.
+    /// The second may come when the first is already being flushed.
     pub fn inherit(&mut self, counted: Vec<(TreeId, Growth)>) {
         for (tree, theirs) in counted {
+            let flushing = self.flushing.get(&tree).copied().unwrap_or_default();
+            let rest = |of: fn(&Growth) -> u64| {
+                of(&theirs).saturating_sub(of(&flushing)).min(INHERITED_BYTES_MAX)
+            };
+            let theirs = Growth {
+                added: rest(|it| it.added),
+                tombstones: rest(|it| it.tombstones),
+                promoted: rest(|it| it.promoted),
+                removed: rest(|it| it.removed),
+            };
             let own = self.trees.entry(tree).or_default();
             *own = own.greater(theirs);
         }
@@ -181,6 +194,21 @@ mod tests {
             budget.inherit(old.take_gone(|_| true));
         }
         assert!(matches!(budget.handover()[..], [(_, Growth { added: 7, tombstones: 1, .. })]));
+    }
+
+    #[test]
+    fn a_count_that_comes_again_during_its_flush_does_not_double() {
+        let (settings, mut budget) = (Settings::default(), Budget::default());
+        let tree: TreeId = conclave_types::codec::decode(&[100, 1]).unwrap();
+        budget
+            .add([(tree, Growth { added: settings.delta_bytes, ..Growth::default() })], &settings);
+        for _ in 0..100 {
+            let handover = std::mem::take(&mut budget).handover();
+            budget.inherit(handover.clone());
+            assert!(budget.take_due(&settings, |_| true).is_some());
+            budget.inherit(handover);
+        }
+        assert_eq!(budget.handover()[0].1.added, settings.delta_bytes);
     }
 
     #[test]
