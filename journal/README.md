@@ -1137,6 +1137,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent review of off-loading, the shorter failover and longer logs](checks/review-of-off-loading-and-long-logs.md)
 - [An independent review of owners, groups and privileges](checks/review-of-roles.md)
 - [An independent review of speculative reads](checks/review-of-speculative-reads.md)
+- [A second reading of the last fixes of 0.6.0](checks/second-reading-0.6.0.md)
 - [An independent review of `pg_xact_status`, audit lines and the last wrong answers](checks/review-of-outcomes-and-audit-lines.md)
 - [A newcomer and the manual](checks/a-newcomer-and-the-manual.md)
 - [1200. A deadlock beside a restless waiter](decisions/1200-the-oldest-cycle.md)
