@@ -21,7 +21,7 @@ All ranges begin at 80577000. They ran in the tests' own build, on a5ca9c39.
 A handover gives the sum of what is being flushed and what has come since. An heir may be given a count twice, and takes the greater. But if its flush had begun in between, it kept both, and handed over their sum.
 `a_count_that_comes_again_during_its_flush_does_not_double` overflows without the fix. An heir now deducts what it is flushing, and inherits at most a terabyte for a tree.
 
-That this was the seed's path is inferred. It has only three deaths of hubs, but its trees turn hot 76 times. **The seed has not been replayed with the fix.**
+That this was the seed's path is inferred: the count was 1.5 × 10¹⁸, which is no wrapped negative number, and only handovers add counts to each other. The seed has only three deaths of hubs, but its trees turn hot 76 times. **The seed has not been replayed with the fix.**
 
 ## The fixes
 
