@@ -315,6 +315,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [Fault tests that changed for 0.2.0](checks/changed-tests-0.2.0.md)
 - [A review of masters, locks and sequences](checks/review-of-locks-and-sequences.md)
 - [What 0.2.0 costs](checks/what-0.2.0-costs.md)
+- [The figures of 0.1.0](checks/figures-of-0.1.0.md)
 - [The figures of 0.3.0](checks/figures-of-0.3.0.md)
 - [The figures of 0.4.0](checks/figures-of-0.4.0.md)
 - [Review of chains, workers and homes](checks/review-of-chains-and-homes.md)

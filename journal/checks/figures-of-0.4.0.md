@@ -1,6 +1,6 @@
 # The figures of 0.4.0
 
-What [docs/performance.md](../../docs/performance.md) rests on: 28fce6e7 against 20d960c. The machine is virtual: 32 cores of an AMD EPYC, 128 GiB, and one device under all disks.
+What [docs/performance.md](../../docs/performance.md) rested on in that release: 28fce6e7 against 20d960c. The machine is virtual: 32 cores of an AMD EPYC, 128 GiB, and one device under all disks.
 It ran nothing else, but its host has other tenants. Both programs are built by `cargo build --release --locked --package conclave`. `CONCLAVE` names the server; the newer bench drives both.
 Every run is here, and none was repeated.
 

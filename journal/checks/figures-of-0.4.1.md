@@ -1,6 +1,6 @@
 # The figures of 0.4.1
 
-What [docs/performance.md](../../docs/performance.md) rests on: c606aecd against 20d960c, built and driven as for [0.4.0](figures-of-0.4.0.md), on a machine of the same kind. No run was repeated.
+What [docs/performance.md](../../docs/performance.md) rested on until 0.6.0: c606aecd against 20d960c, built and driven as for [0.4.0](figures-of-0.4.0.md), on a machine of the same kind. No run was repeated.
 
 ## A young ledger
 
@@ -57,6 +57,8 @@ wallets   52877 40.2/317.4/766       74677 38.7/65.5/95         72833 38.7/64.3/
 
 A pipelined commit cost the hub 22 or 23 µs in user space and 3 in the kernel, where 0.4.0 took 31 and 6. The longest wait of both forms is for the log, at 9 to 11 ms.
 
+Once the host was quiet, one run of 8 s with two million accounts settled 260,000 a second at a p99 of 24 ms. Release 0.1.0 settles 165,000 on a quiet host.
+
 ## Ten minutes on a history
 
 `scripts/figures.py '--history 100000000' 'long:--rate R --duration 600s'`, once each. The processors waited 29 and 8 s for the host, and the books verified.
@@ -81,7 +83,7 @@ The option that was not built, slowing all commits while flushes are behind, is 
 
 ## The rest
 
-Once each, on a quiet host. [The manual](../../docs/performance.md) has the results. The greatest lags of the standby were cut off the output; the archive's was 1.45 s, and the payments' p99 then 37 ms.
+Once each, on a quiet host. The results follow below; those that missed their target are in bold. The greatest lags of the standby were cut off the output; the archive's was 1.45 s, and the payments' p99 then 37 ms.
 
 ```sh
 scripts/stalls.py $CONCLAVE --log-mib 500 silence kill
@@ -92,3 +94,34 @@ for i in 2 8; do scripts/homes.py once $CONCLAVE --case tenants --traffic '--con
 scripts/sites.py $CONCLAVE
 scripts/homes.py scaling $CONCLAVE --rounds 1 --seconds 10
 ```
+
+## Faults, more instances and the stream
+
+Each ran once.
+
+| | result | target |
+|---|---|---|
+| The hub and three disks fall silent at 40,000 a second | A survivor's client waits 0.73 s. The hub's own give it up after 2 s. | 1 s |
+| The hub is killed, and its heir 1 s later; both rejoin | **1.3 s; 0.12 s** | 0.5 s; 0.1 s |
+| The hub's [site](../../docs/sites.md) loses power at 40,000 a second; 2 ms between the sites, and 30 to the third | The longest wait is 2.9 s, and p99 is back 13 s later. | 10 s |
+| Eight ledgers flat out for 10 s, on 2 and on 8 instances of two cores ([homes](../../docs/homes.md)) | 86,000 and 247,000 a second: **2.9 times** | 3 times |
+| Tenants in shared tables, of whose payments 3% cross, likewise | 75,000 and 200,000: **2.7 times** | 3 times |
+| An archive and a standby cluster on the same machine | They cost 9.6% of the highest rate. At 200,000 a second they are typically 0.8 and 0.3 s behind. | 10%; 2 s and 1 s |
+| One slot sends a backlog to a client that discards it | 342,000 payments a second | 100,000 |
+
+## On separate machines
+
+They are virtual, 1 to 3 ms apart, and differ in speed by up to 2.8 times. An instance has 8 cores. [Every run is in the journal](separate-machines-0.4.md).
+
+| | result | target |
+|---|---|---|
+| Power cuts of homes, hosts of disks, sites and everything | No acknowledged payment was lost in three series. A fourth was not verified. | none lost |
+| The longest wait when the hub loses power; a site | **1.5 to 25 s;** 4.5 s | 1 s; 10 s |
+| Beside a starved host of disks | **A full log twice stopped all payments, for 28 s and over 40 s.** | |
+| 32 ledgers in pipelines on 4 and 16 instances, medians of three runs of 20 s | 396,000 and 1,005,000 a second: **2.5 times. It halves once flushes begin,** and no rate kept 25 ms. | 3 times |
+| Tenants, likewise | 186,000 and 300,000: **1.6 times** | 3 times |
+
+## Retention and repair
+
+[Single runs on a saturated machine](large-data-and-the-stream.md), with release 0.4.0. With 1.9 GiB kept, the runs took 1.12 to **1.18** times the kept rows, against 1.15.
+Extrapolated to 12 TB, a host's resync takes **5.8 hours,** a restore **6.2** and a check **26,** against 2, 2 and 6.

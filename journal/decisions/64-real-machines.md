@@ -1,6 +1,6 @@
 # What real machines showed
 
-The figures are in [docs/performance.md](../../docs/performance.md). These are the decisions that they led to.
+The figures are in [the journal](194-figures-of-earlier-versions.md#on-real-machines). These are the decisions that they led to.
 
 **Stalls of 200 ms: a remedy that did nothing.** In a long run at 40,000 a second, one second in twenty had a
 p99 over 25 ms, often just over 200 ms with an ordinary median. That is Linux's least retransmission timeout,

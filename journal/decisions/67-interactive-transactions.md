@@ -5,7 +5,7 @@ With 3,000 such clients we settled 422 a second in *banks* and 736 in *customers
 hand-over of a row cost messages to the keeper of its queue, a page move and a log write; and a holder of a
 busy row could stand behind thousands for its second row.
 
-**Chosen.** The figures are in [performance.md](../../docs/performance.md#interactive-transactions). The
+**Chosen.** The figures are in [194](194-figures-of-earlier-versions.md#interactive-transactions). The
 parts were measured together, not one by one.
 
 - **The transaction moves to the hub** as a *guest* when it meets a busy row, so no page moves. Its origin
