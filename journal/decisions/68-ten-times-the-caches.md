@@ -1,7 +1,7 @@
 # Ten times the caches
 
 The first runs at the size that the brief asks for: 41 to 46 GiB, behind eight caches of 512 MiB. The figures are in
-[194](194-figures-of-earlier-versions.md#with-more-data-than-cache). **The target was missed,** and this is what was tried.
+[performance.md](../../docs/performance.md). **The target was missed,** and this is what was tried.
 
 | change | why | what it gave |
 |---|---|---|
