@@ -1144,6 +1144,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1200. A deadlock beside a restless waiter](decisions/1200-the-oldest-cycle.md)
 - [1201. What `ACCESS SHARE` holds up](decisions/1201-what-access-share-holds-up.md)
 - [Four small differences and dangers](bugs/four-last-differences.md)
+- [Earlier releases' bugs, tried on 0.6.0](checks/old-bugs-0.6.0.md)
 - [Changed tests of 0.6.0: deadlocks](checks/changed-tests-0.6.0-deadlocks.md)
 - [1180. Batches that draw take turns](decisions/1180-batches-that-draw.md)
 - [1181. A procedure's last `COMMIT` runs on the hub](decisions/1181-a-last-commit.md)
