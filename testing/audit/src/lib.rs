@@ -158,6 +158,10 @@ impl Round {
             if load.has_tenants && !paths.contains(stage::SIDE_BY_SIDE) {
                 stage.crowd.object(Claim::Exercised, "no homes flushed a table side by side");
             }
+            let loads = load.trades.contains(&Trade::Loads);
+            if loads && !paths.contains("transaction: patches were listed") {
+                stage.crowd.object(Claim::Exercised, "no load was sorted where it arrived");
+            }
             let cut_chains =
                 stage.cluster.trail().iter().filter(|it| it.starts_with("sql: a hub died")).count();
             stage.remarks.push(format!(

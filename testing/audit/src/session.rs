@@ -12,7 +12,7 @@ use crate::patience::Patience;
 use crate::record::{BLOCKER_ENDED, DRAINED, Form, NOT_SERVING, Outcome};
 
 /// Long enough for several flushes.
-const DAWDLE_MAX: Duration = Duration::from_secs(2);
+pub const DAWDLE_MAX: Duration = Duration::from_secs(2);
 
 /// Between an error and the next statement, so that the instance may serve again by then.
 const HEEDLESS_PAUSE: Duration = Duration::from_millis(30);

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::record::{Episode, Exchange, Form, Moment, NOT_SERVING, Outcome, Record, Work};
+use crate::session::DAWDLE_MAX;
 use crate::{Claim, Findings, Verdict};
 
 const REJOIN_BOUND: Duration = Duration::from_secs(10);
@@ -24,21 +25,37 @@ struct Gap {
 
 fn gaps(record: &Record, is_of_kind: impl Fn(&Work) -> bool) -> Vec<Gap> {
     let (mut waiting_since, mut last_answers) = (BTreeMap::new(), BTreeMap::new());
-    let mut gaps = Vec::new();
+    let dawdlers = Vec::from_iter(record.exchanges.iter().filter(|it| it.form == Form::Dawdling));
+    let (mut gaps, mut excuses) = (Vec::new(), BTreeMap::new());
     for exchange in
         record.exchanges.iter().filter(|it| is_of_kind(&it.work) && it.form != Form::Dawdling)
     {
         let start = *waiting_since.entry(exchange.client).or_insert(exchange.sent);
+        // It outlasts this request, for the calls behind it in a pipeline.
+        let excused = excuses.entry(exchange.client).or_insert(Moment::ZERO);
+        *excused = dawdlers.iter().filter_map(|it| held_up(exchange, it)).fold(*excused, Ord::max);
         if !exchange.outcome.is_inconclusive() {
             // In a pipeline, the answers before this one account for some of its time.
             let last = last_answers.insert(exchange.client, exchange.answered).unwrap_or_default();
             let start =
                 start.max(last.min(exchange.answered.saturating_sub(exchange.longest_wait)));
+            let start = start.max(exchange.answered.min(*excused));
             gaps.push(Gap { instance: exchange.instance, span: start..exchange.answered });
             waiting_since.remove(&exchange.client);
         }
     }
     gaps
+}
+
+/// Until when `payment` may have had to wait, with no fault at all, for an earlier one whose client sleeps
+/// before its commit with the same key or account. Whatever delays that commit further is not excused.
+fn held_up(payment: &Exchange, dawdler: &Exchange) -> Option<Moment> {
+    let (Work::Transfer(own), Work::Transfer(other)) = (&payment.work, &dawdler.work) else {
+        return None;
+    };
+    let meets = own.key == other.key
+        || [own.payer, own.payee].iter().any(|it| [other.payer, other.payee].contains(it));
+    (meets && dawdler.sent <= payment.sent).then(|| dawdler.answered.min(dawdler.sent + DAWDLE_MAX))
 }
 
 /// What clients saw of one fault.
@@ -241,6 +258,23 @@ mod tests {
         let mut findings = Findings::default();
         stalls.check(&mut findings);
         assert_eq!(findings.broken(), [Claim::Prompt]);
+    }
+
+    #[test]
+    fn only_the_sleep_of_a_client_that_has_the_same_key_is_no_stall() {
+        let stall = |key, answered| {
+            let payment =
+                |key, payer| Work::Transfer(Transfer { key, payer, payee: payer + 1, amount: 1 });
+            let dawdler = exchange(10, answered, Outcome::Committed, payment(key, 5));
+            let dawdler = Exchange { form: Form::Dawdling, client: u32::MAX, ..dawdler };
+            let exchanges =
+                vec![dawdler, exchange(10, answered, refused("23505"), payment((1, 1), 0))];
+            let episode =
+                Episode { began: seconds(10), repaired: seconds(20), ..Episode::default() };
+            let record = Record { exchanges, episodes: vec![episode], ..Record::default() };
+            Stalls::of(&record).episodes[0].payments.map(|it| it.as_secs())
+        };
+        assert_eq!([stall((1, 1), 12), stall((1, 1), 15), stall((2, 2), 12)], [0, 3, 2].map(Some));
     }
 
     #[test]

@@ -1,12 +1,13 @@
-//! Several instances load one table at once, beside a writer that keeps it busy.
+//! Several instances load one table at once, beside writers that keep it busy.
 
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use super::{Charter, long_errand};
 use crate::clients::Client;
+use crate::deeds::Ticket;
 use crate::errands::{Due, Errand, Trade};
 use crate::session::Request;
 
@@ -21,26 +22,39 @@ pub const LOADS: Charter = Charter {
     flaws: &[
         (
             "loads are torn, or have overwritten each other",
-            "count(*) FROM (SELECT FROM audit_loaded WHERE id >= 0 GROUP BY ticket HAVING count(*) <> 20000) torn",
+            "count(*) FROM (SELECT FROM audit_loaded WHERE id >= 0 GROUP BY ticket HAVING count(*) NOT IN (1, 20000)) torn",
         ),
         ("keys are there twice", "count(*) - count(DISTINCT id) FROM audit_loaded"),
     ],
-    staff: |at| vec![load_together([at(1), at(2), at(3)]).boxed(), write(at(4)).boxed()],
+    staff: |at| {
+        let writers = (1..=4).map(|number| write(at(number)).boxed());
+        writers.chain([load_together([at(1), at(2), at(3)], at(4)).boxed()]).collect()
+    },
 };
 
 /// The keys of the three interleave. The first and the last share one, so only one of them may commit.
-async fn load_together(mut loaders: [Client; 3]) {
+/// The rival inserts another key of each of those meanwhile, in every second turn.
+async fn load_together(mut loaders: [Client; 3], mut rival: Client) {
     for turn in 0.. {
-        if !loaders[0].rest(Duration::from_secs(8)).await {
+        if !rival.rest(Duration::from_secs(5)).await {
             return;
         }
+        let id = |place, line| {
+            (turn * ROWS + line) * 3 + if line == ROWS / 2 { place % 2 } else { place }
+        };
         let loads = loaders.iter_mut().zip(0..).map(|(loader, place)| {
-            let id = move |line| {
-                (turn * ROWS + line) * 3 + if line == ROWS / 2 { place % 2 } else { place }
-            };
-            load(loader, id, if place == 1 { Due::SuccessOrConflict } else { Due::AnyAnswer })
+            let due = if place == 1 { Due::SuccessOrConflict } else { Due::AnyAnswer };
+            load(loader, move |line| id(place, line), due)
         });
-        join_all(loads).await;
+        let contest = async {
+            for place in [0, 2] {
+                if turn % 2 == 0 && rival.rest(Duration::from_millis(150)).await {
+                    let what = "take a key of a load";
+                    insert(&mut rival, |_| id(place, 1), what, Due::AnyAnswer).await;
+                }
+            }
+        };
+        join(join_all(loads), contest).await;
     }
 }
 
@@ -56,9 +70,13 @@ async fn load(loader: &mut Client, id: impl Fn(i64) -> i64, due: Due) {
 
 async fn write(mut client: Client) {
     while client.rest(Duration::from_millis(20)).await {
-        let ticket = client.next_ticket();
-        let sql = format!("INSERT INTO audit_loaded VALUES (-5000 - {ticket}, {ticket}, 0)");
-        let errand = long_errand(Trade::Loads, "write beside loads", Due::Success);
-        client.run(Errand { ticket: Some(ticket), ..errand }, Request::script(sql)).await;
+        insert(&mut client, |ticket| -5000 - ticket, "write beside loads", Due::Success).await;
     }
+}
+
+async fn insert(client: &mut Client, id: impl Fn(Ticket) -> i64, what: &'static str, due: Due) {
+    let ticket = client.next_ticket();
+    let sql = format!("INSERT INTO audit_loaded VALUES ({}, {ticket}, 0)", id(ticket));
+    let errand = Errand { ticket: Some(ticket), ..long_errand(Trade::Loads, what, due) };
+    client.run(errand, Request::script(sql)).await;
 }
