@@ -567,9 +567,13 @@ fn look_for_secrets(cluster: &Testbed) {
     }
 }
 
+/// After an upgrade the cluster talks only to its own program.
 fn run_bytes(cluster: &Testbed) -> u64 {
-    let files = list_files(cluster);
-    files.iter().filter(|it| it.name.starts_with("db/runs/")).map(|it| it.size).sum()
+    let list = || serde_json::from_slice(&cluster.run(["fs", "ls", "--json"], &[]).stdout).ok();
+    let files: Vec<serde_json::Value> = cluster.await_until("the files are listed", list);
+    let runs =
+        files.iter().filter(|it| it["name"].as_str().expect("a name").starts_with("db/runs/"));
+    runs.map(|it| it["size"].as_u64().expect("a size")).sum()
 }
 
 pub fn list_files(cluster: &Testbed) -> Vec<Arc<FileMap>> {
