@@ -10,6 +10,7 @@ mod metadata;
 mod mirrors;
 mod moves;
 mod paths;
+mod pipeline_faults;
 mod pipelines;
 mod plain;
 mod quarantine;
