@@ -1141,6 +1141,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A second reading of the last fixes of 0.6.0](checks/second-reading-0.6.0.md)
 - [An independent review of `pg_xact_status`, audit lines and the last wrong answers](checks/review-of-outcomes-and-audit-lines.md)
 - [A newcomer and the manual](checks/a-newcomer-and-the-manual.md)
+- [An independent review of the last changes of 0.6.0](checks/review-of-the-last-changes-0.6.0.md)
 - [1200. A deadlock beside a restless waiter](decisions/1200-the-oldest-cycle.md)
 - [1201. What `ACCESS SHARE` holds up](decisions/1201-what-access-share-holds-up.md)
 - [Four small differences and dangers](bugs/four-last-differences.md)
