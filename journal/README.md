@@ -1151,3 +1151,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1181. A procedure's last `COMMIT` runs on the hub](decisions/1181-a-last-commit.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)
+- [The ten held-back ledgers](checks/held-back-ledgers.md)
