@@ -43,11 +43,12 @@ impl Interpreter<'_, '_> {
     ) -> Flow<()> {
         let Self { executor, activation } = self;
         // A hub has no continuations, but its own commit serves if nothing can tell the two apart. Only another
-        // encoding could make the routine's result fail.
+        // encoding could make the routine's result fail. A loop's query would first have to be read to its end.
         let is_last = commits
             && executor.work.request.ends_with_statement
             && executor.runs_alone
             && activation.is_outermost
+            && !activation.is_in_loop_over_rows()
             && executor.work.context.encoding == Encoding::Utf8
             && program.only_returns_from(activation.position);
         if !is_last {

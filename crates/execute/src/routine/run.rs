@@ -64,6 +64,11 @@ impl Activation {
         self.rare.get_or_insert_default()
     }
 
+    pub(super) fn is_in_loop_over_rows(&self) -> bool {
+        !self.loops.is_empty()
+            || self.rare.iter().flat_map(|it| &it.cursors).any(|it| it.is_of_loop)
+    }
+
     /// Charges a role for its marks and its errors. A handler could do nothing about a refusal.
     fn weigh(&mut self, engine: &Engine) -> Flow<()> {
         if engine.role().is_none() {

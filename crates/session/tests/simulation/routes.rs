@@ -139,7 +139,7 @@ fn relations_are_shown_with_their_schemas() {
 }
 
 /// Each follows an update of `TABLE`, and says whether a home can run it.
-const ENDINGS: [(&str, bool); 12] = [
+const ENDINGS: [(&str, bool); 16] = [
     ("COMMIT;", true),
     ("IF v > 0 THEN COMMIT; RETURN; END IF; RAISE 'no';", true),
     ("SET LOCAL statement_timeout = '5s';", true),
@@ -152,6 +152,21 @@ const ENDINGS: [(&str, bool); 12] = [
     ("FOR i IN 1..2 LOOP v = 1 / (2 - i); COMMIT; END LOOP;", false),
     ("BEGIN COMMIT; EXCEPTION WHEN division_by_zero THEN NULL; END;", false),
     ("CALL commits();", false),
+    // A commit first reads a loop's query to its end, or refuses the loop.
+    (
+        "FOR v IN SELECT 1 / (2 - g) FROM generate_series(1, 2) g LOOP COMMIT; RETURN; END LOOP;",
+        false,
+    ),
+    (
+        "FOR v IN UPDATE TABLE SET n = 9 WHERE id = 1 RETURNING n LOOP COMMIT; RETURN; END LOOP;",
+        false,
+    ),
+    (
+        "DECLARE c CURSOR FOR SELECT 1 / (2 - g) FROM generate_series(1, 2) g;
+         BEGIN FOR r IN c LOOP COMMIT; RETURN; END LOOP; END;",
+        false,
+    ),
+    ("FOR v IN SELECT 1 LOOP NULL; END LOOP; COMMIT;", true),
 ];
 
 /// What a client is told of each way to send a call, and what that leaves in the table and the session.
