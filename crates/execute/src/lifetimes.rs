@@ -36,6 +36,8 @@ pub struct Request {
     pub ends_with_statement: bool,
     /// An attempt has had to take locks or passes before a draw, and so before it knew all that it would need.
     pub locks_for_draws: bool,
+    /// It has then lost in a deadlock, and has entered the serial queue of the tree that it writes.
+    pub has_queued_after_deadlock: bool,
     pub answered_steps: usize,
     /// When it came, unless it began the transaction.
     pub arrived: Option<i64>,

@@ -329,9 +329,9 @@ impl Locking<'_, '_> {
         claims: &[Claim],
         manner: Manner,
     ) -> Flow<Result<Taken, Refusal>> {
-        // No page is kept from others meanwhile. If one that locks for its draws also left the serial queue, all behind
+        // No page is kept from others meanwhile. If one that has queued after a deadlock also left its queue, all behind
         // it would begin, and each would hold a few rows that the others need.
-        match self.executor.work.request.locks_for_draws {
+        match self.executor.work.request.has_queued_after_deadlock {
             true => self.executor.work.transaction.let_go_of_leaves(),
             false => self.executor.work.transaction.let_go(),
         }

@@ -17,7 +17,7 @@ use conclave_plan::plan::Body;
 use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop, snapshot_too_old};
 use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::{AccessSet, Error};
+use conclave_transaction::{AccessSet, Error, TreeId};
 use conclave_value::{SqlError, SqlState};
 
 use super::{Ended, Phase, SLOW_ATTEMPT, Script, WIDE_STATEMENTS};
@@ -202,6 +202,7 @@ impl Script {
                 engine.count_setback(statement, Setback::FailedAttempt(cause));
             }
             let next = self.choose_and_wait(engine, (cause, stop), series).await?;
+            let written = self.work.attempt.written.first().copied();
             match self.begin_attempt(engine, &next, series).await {
                 // The whole transaction may still get through.
                 Err(further) if next.from == Start::NewStatements => {
@@ -209,7 +210,9 @@ impl Script {
                 }
                 // Only now, since beginning anew leaves the serial queue.
                 Ok(()) if cause == RetryCause::YieldedLocks && self.would_deadlock_again() => {
-                    self.queue_after_deadlock(engine, series).await;
+                    if let Some(written) = written {
+                        self.queue_after_deadlock(engine, written, series).await;
+                    }
                     return Ok(());
                 }
                 outcome => return outcome,
@@ -382,10 +385,17 @@ impl Script {
         interruptible(engine, identity, deadline, entering).await;
     }
 
-    async fn queue_after_deadlock(&mut self, engine: &Engine, series: &mut Series<'_, '_>) {
+    /// It keeps its place while it waits for locks, so only writers of the same tree may be behind it.
+    async fn queue_after_deadlock(
+        &mut self,
+        engine: &Engine,
+        written: TreeId,
+        series: &mut Series<'_, '_>,
+    ) {
+        self.work.request.has_queued_after_deadlock = true;
         engine.runtime().probe("sql: a wide transaction queued after a deadlock");
         let deadline = self.deadlines(engine.runtime()).statement;
-        let entering = self.work.transaction.enter_serial_queue();
+        let entering = self.work.transaction.enter_serial_queue_of_long(written);
         match &series.origin {
             // The next attempt notices a cancel, or that the time is up.
             Some(origin) => _ = interruptible(engine, origin.identity, deadline, entering).await,
