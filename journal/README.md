@@ -1149,6 +1149,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Changed tests of 0.6.0: deadlocks](checks/changed-tests-0.6.0-deadlocks.md)
 - [1180. Batches that draw take turns](decisions/1180-batches-that-draw.md)
 - [1181. A procedure's last `COMMIT` runs on the hub](decisions/1181-a-last-commit.md)
+- [An independent review of last commits and drawing batches](checks/review-of-last-commits-and-drawing-batches.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)
 - [The ten held-back ledgers](checks/held-back-ledgers.md)

@@ -32,3 +32,5 @@ Three instances of six threads on a saturated machine, one run each, with the bo
 
 **The first seconds on new tables are still slow.** Until the tables are hot, each instance has a queue of its own, and their heads deadlock with each other.
 In the simulator, 24 batches of 100 statements now meet 0 to 29 deadlocks. With `DrawingBatchesLeaveTheirQueue`, both forms fail with errors.
+
+[A review](../checks/review-of-last-commits-and-drawing-batches.md) found that the price was far higher, and needed no idle client. Only a table's own queue is now kept, and the figures above are from before that.

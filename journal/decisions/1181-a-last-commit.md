@@ -17,3 +17,5 @@ A test sends twelve endings in seven forms to a hot and to a cold table, and com
 On the same saturated machine, once each, they now settled 39,000 and 44,000, and moved no page. A procedure with a `COMMIT` is not lowered, and cost the hub 88 µs, against 40.
 
 **Left:** `BEGIN; SET LOCAL statement_timeout …` from the client; a local `role`, `search_path` or `TimeZone`; any other `COMMIT`, and `ROLLBACK`.
+
+[A review](../checks/review-of-last-commits-and-drawing-batches.md) found that a `COMMIT` within a loop over rows can be told apart. It is declined again.
