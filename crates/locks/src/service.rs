@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use conclave_masters::{Kind, Masters, Mastership, Service, Term};
+use conclave_masters::{Gone, Kind, Masters, Mastership, Service, Term};
 use conclave_pages::{Clock, Reading};
 use conclave_runtime::{Bug, BusyMutex, Instant, Runtime};
 use conclave_transaction::{Database, SessionId};
@@ -61,8 +61,8 @@ pub(crate) struct State {
     pub abandoned: HashSet<(Member, u64)>,
     /// The lockers that have only intents, and when those end.
     pub expiries: HashMap<u64, crate::locker::Expiry>,
-    /// The evicted members whose locks have been freed.
-    forgotten: HashSet<Member>,
+    /// The evicted members whose locks have been freed. A hub may still try to hand them more.
+    forgotten: Gone,
     last_number: u64,
 }
 
@@ -381,7 +381,7 @@ impl Service for Shared {
         match message {
             Message::Acquire { owner, request, claims, terms, manner, waited } => {
                 self.change(|state| {
-                    if !state.forgotten.contains(&owner.keeper) {
+                    if !state.forgotten.contains(owner.keeper) {
                         self.acquire(state, (owner, request), (&claims, &terms), (manner, waited));
                     }
                 })
@@ -410,11 +410,11 @@ impl Service for Shared {
         }
     }
 
-    fn forget(&self, member: Member) {
+    fn forget(&self, gone: &Gone) {
         self.change(|state| {
-            state.forgotten.insert(member);
-            state.abandoned.retain(|it| it.0 != member);
-            state.table.drop_owners(|owner| owner.keeper == member);
+            state.forgotten = gone.clone();
+            state.abandoned.retain(|it| !gone.contains(it.0));
+            state.table.drop_owners(|owner| gone.contains(owner.keeper));
         });
     }
 
@@ -429,8 +429,8 @@ impl Service for Shared {
 impl State {
     /// As a master. Returns false if the giver's locks have been freed meanwhile.
     pub fn transfer(&mut self, from: Owner, to: Owner, claims: &[Claim]) -> bool {
-        let is_alive = !self.forgotten.contains(&from.keeper);
-        match is_alive && !self.forgotten.contains(&to.keeper) {
+        let is_alive = !self.forgotten.contains(from.keeper);
+        match is_alive && !self.forgotten.contains(to.keeper) {
             true => self.table.transfer(from, to, claims),
             false => self.table.release(from, claims),
         }

@@ -41,3 +41,4 @@ mod views;
 pub use handle::Masters;
 pub use service::{Kind, Mastership, Service, Term};
 pub use store::TREE_KEY;
+pub use views::Gone;

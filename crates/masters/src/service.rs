@@ -8,6 +8,8 @@ use conclave_types::Member;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::views::Gone;
+
 conclave_types::number_type! {
     /// Rises with each change of a domain's master, by one or more.
     Term(u64)
@@ -59,8 +61,8 @@ pub trait Service: Send + Sync + Sized + 'static {
     /// A message of the adopted term has come.
     fn receive(&self, from: Member, domain: Self::Domain, term: Term, message: Self::Message);
 
-    /// `member` has been evicted, and nothing can commit for it any more.
-    fn forget(&self, _member: Member) {}
+    /// More members may be gone now. This precedes any first [`serve`](Self::serve).
+    fn forget(&self, _gone: &Gone) {}
 
     /// Who had best get the domain, if its master has died or is draining.
     fn heir(&self, domain: Self::Domain) -> Member;

@@ -221,3 +221,20 @@ fn planted_bugs_are_caught() {
         catch_bug_by(bug, &["a holder was not alone"], 0..64, moves_and_joins);
     }
 }
+
+/// Otherwise a hub could hand it locks for that member, which nobody would ever release.
+#[test]
+fn a_joiner_forgets_those_that_were_evicted_before_it_came() {
+    simulate(0..4, |world| async move {
+        let open = |_, database: Database| async move { (database.me(), start_service(&database)) };
+        let cluster = testing::start(&world, NODES, Settings::small(), open).await;
+        let (dead, _) = cluster.next_life(3).await.layers.clone();
+        cluster.node(3).kill();
+        cluster.members([1, 2]).await;
+        cluster.node(3).restart();
+        cluster.whole().await;
+        let (me, mutexes) = cluster.next_life(3).await.layers.clone();
+        world.until(5 * SECOND, || mutexes.masters.is_loaded()).await;
+        assert!(mutexes.has_forgotten(dead) && !mutexes.has_forgotten(me));
+    });
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use conclave_cluster::Membership;
-use conclave_masters::{Kind, Masters, Mastership, Service, Term};
+use conclave_masters::{Gone, Kind, Masters, Mastership, Service, Term};
 use conclave_runtime::Watched;
 use conclave_transaction::Result;
 use conclave_types::Member;
@@ -21,6 +21,7 @@ struct State {
     held: BTreeSet<u16>,
     /// For the domains that it serves: the holder, and then those who wait.
     queues: BTreeMap<u16, VecDeque<Member>>,
+    gone: Gone,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +76,10 @@ impl Mutexes {
         })
     }
 
+    pub fn has_forgotten(&self, member: Member) -> bool {
+        self.state.read(|state| state.gone.contains(member))
+    }
+
     fn leave(&self, state: &mut State, domain: u16, member: Member) {
         let Some(queue) = state.queues.get_mut(&domain) else { return };
         let was_holder = queue.front() == Some(&member);
@@ -120,10 +125,13 @@ impl Service for Mutexes {
         });
     }
 
-    fn forget(&self, member: Member) {
+    fn forget(&self, gone: &Gone) {
         self.state.update(|state| {
-            for domain in Vec::from_iter(state.queues.keys().copied()) {
-                self.leave(state, domain, member);
+            state.gone = gone.clone();
+            for (domain, queue) in state.queues.clone() {
+                for member in queue.into_iter().filter(|&it| gone.contains(it)) {
+                    self.leave(state, domain, member);
+                }
             }
         });
     }
