@@ -20,6 +20,8 @@ use crate::host::{Host, LastWords};
 /// The words may need a lock that the failed thread has kept.
 const LIMIT: Duration = Duration::from_secs(2);
 
+const SIGNAL_STACK_BYTES: usize = 128 << 10;
+
 /// A panic hook and a signal's handler belong to the whole process, so these must too.
 static SPEAKER: Mutex<Option<(RealHost, LastWords)>> = Mutex::new(None);
 static SPEECH: Mutex<Option<(RealHost, BoxFuture<'static, ()>)>> = Mutex::new(None);
@@ -63,6 +65,30 @@ fn handle_aborts() {
         action.sa_flags = libc::SA_ONSTACK | libc::SA_RESETHAND;
         libc::sigaction(libc::SIGABRT, &action, std::ptr::null_mut());
     }
+}
+
+/// Runs a thread's `work` with room for two signals' handlers at once: the standard library's, which reports an overflow of
+/// the stack and aborts, and [ours](handle_aborts). Its own stack for them has 8 KiB, and with AVX-512 each signal takes 3.5.
+#[expect(unsafe_code, reason = "a stack for signals cannot be set without it")]
+pub(super) fn with_room_for_signals<T>(work: impl FnOnce() -> T) -> T {
+    struct Installed {
+        earlier: libc::stack_t,
+        _stack: Vec<u8>,
+    }
+    impl Drop for Installed {
+        fn drop(&mut self) {
+            // SAFETY: The earlier stack, if there was one, lasts as long as the thread.
+            unsafe { libc::sigaltstack(&self.earlier, std::ptr::null_mut()) };
+        }
+    }
+    let mut stack = Vec::<u8>::with_capacity(SIGNAL_STACK_BYTES);
+    let new =
+        libc::stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: stack.capacity() };
+    let mut earlier = new;
+    // SAFETY: Only handlers use that memory, and it is freed only after the earlier stack has been put back.
+    let status = unsafe { libc::sigaltstack(&new, &mut earlier) };
+    let _installed = (status == 0).then(|| Installed { earlier, _stack: stack });
+    work()
 }
 
 /// Returns false at once if there is nothing to say, and else only if it could not be said in time.

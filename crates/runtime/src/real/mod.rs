@@ -182,7 +182,7 @@ impl Host for RealHost {
         std::thread::Builder::new()
             .name(name.to_owned())
             .stack_size(STACK_BYTES)
-            .spawn(move || executor.block_on(released))
+            .spawn(move || last_words::with_room_for_signals(|| executor.block_on(released)))
             .expect("cannot start a thread");
         let thread_lease = Some(Arc::new(lease));
         Arc::new(Self {

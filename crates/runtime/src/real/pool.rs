@@ -310,7 +310,8 @@ impl Pool {
             state.workers.push(Worker::new(Instant::now()));
             drop(state);
             let thread = thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
-            thread.spawn(move || pool.work(number)).expect("cannot start a thread");
+            let work = move || super::last_words::with_room_for_signals(|| pool.work(number));
+            thread.spawn(work).expect("cannot start a thread");
         }
     }
 
