@@ -14,3 +14,6 @@ Rejected: failing every request of a role that was on its way when a hub died si
 **Cost.** One idle thread, and a block of unsafe code.
 
 **Left.** A process that the kernel kills can say nothing, and cannot be told from one whose machine failed. A role's request is then tried on one more hub.
+
+**Again, with AVX-512.** There the test of the overflow failed 48 times of 48. A signal's frame takes 3,632 bytes, an overflow raises two signals, and the standard library's stack for them has 8 KiB.
+So the handler died before it could speak. The runtime's threads now have 128 KiB for signals.

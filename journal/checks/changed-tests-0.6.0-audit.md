@@ -1,6 +1,6 @@
 # Changed tests of 0.6.0: the audit
 
-These changes await a second reader. No fault, seed, limit or timing was changed.
+An independent review has read these changes, and agrees with them. The second is a little less strict than before, as said below. No fault, seed, limit or timing was changed.
 
 | test | what was wrong | now | why it is as strict |
 |---|---|---|---|
