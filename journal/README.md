@@ -445,6 +445,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A function that returns void stopped at its first row](bugs/a-void-function-stopped-at-its-first-row.md)
 - [A page was an error although its last write was on a disk](bugs/a-write-without-a-mark.md)
 - [Instances never found a cluster whose disks had all been replaced](bugs/all-disks-replaced.md)
+- [A row stayed locked for a member that the master had never known](bugs/locks-handed-to-a-member-that-the-master-never-knew.md)
 - [A request that aborted its hub was tried on the next](bugs/an-abort-is-tried-on-a-second-hub.md)
 - [An earlier statement ran in place of one that failed](bugs/an-earlier-statement-ran-in-place-of-one-that-failed.md)
 - [An expired certificate stopped the cluster](bugs/an-expired-certificate-stops-the-cluster.md)

@@ -52,7 +52,7 @@ The row "before" is not comparable: its four instances were the most starved, an
 ### False fights
 
 The very first run had 9.6 million accounts and 20 million of history, on the four most starved instances. It settled 74,560 a second at a p99 of 987 ms, since the hub [kept taking ledgers back](../decisions/1230-only-brief-stays-count-as-a-fight.md).
-With the fix, the same run on the same four settled 152,756, at 313 ms. Each ran once, an hour apart, and the hosts' share of the difference is not known.
+With the fix, the same run on the same four settled 152,756, at 313 ms, and no ledger was taken back. Each ran once, an hour apart, and the hosts' share of the difference is not known.
 
 ## 2. Power cuts and a starved host, with TLS
 
