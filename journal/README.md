@@ -1135,6 +1135,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [An independent reading of late changes](checks/late-changes-0.6.0.md)
 - [An independent test of the clients' record, before 0.6.0](checks/record-of-0.6.0-first-fixes.md)
 - [An independent test of the clients' record, after the last fixes of 0.6.0](checks/record-of-0.6.0-last-fixes.md)
+- [An independent test of the clients' record, on the release of 0.6.0](checks/record-of-0.6.0.md)
 - [The release of 0.6.0: fixtures, the roll from 0.5.0, and installations](checks/release-of-0.6.0.md)
 - [An independent review of off-loading, the shorter failover and longer logs](checks/review-of-off-loading-and-long-logs.md)
 - [An independent review of owners, groups and privileges](checks/review-of-roles.md)
