@@ -334,6 +334,7 @@ Entries stay as they were written, and many use words that the code has since gi
 - [The last changes to tests in 0.4.1](checks/changed-tests-0.4.1.md)
 - [The checks of 0.4.1](checks/checks-of-0.4.1.md)
 - [The figures of 0.4.1](checks/figures-of-0.4.1.md)
+- [The figures of 0.6.0](checks/figures-of-0.6.0.md)
 - [Large data and the stream, on one machine](checks/large-data-and-the-stream.md)
 - [Review of the changes since 0.4.0](checks/review-of-0.4.1.md)
 - [Review of recovery and homes in 0.4.1](checks/review-of-recovery-and-homes-0.4.1.md)
