@@ -77,7 +77,7 @@ pflat      18429 481.3/520.2/528
 In its third round at 200,000, release 0.5.0 never sent 322,052 transfers.
 
 - **The medians flatter the new program,** since 0.5.0 had the worst disturbance. In each one's quietest round, single calls flat out were equal, at 256,000 and 258,000. Batches were 84,000 and 94,000, and pipelines 264,000 and 326,000.
-- The pipelines began on about 7 million transfers, with runs three or four layers deep. On a fresher ledger, for 3 s, [both programs had settled over 400,000](hot-rows-and-a-history-beside-0.5.0.md#our-own-ledger-young).
+- The pipelines began on some 6 to 9 million transfers, with runs three to six layers deep. On a fresher ledger, for 3 s, [both programs had settled over 400,000](hot-rows-and-a-history-beside-0.5.0.md#our-own-ledger-young).
 - A wrong guess: that pipelines would keep 25 ms at 300,000. No lower rate was tried, so no rate in pipelines is known to keep it.
 - The bursts missed 25 ms in all three rounds, the quiet one too. [One earlier run](held-back-ledgers.md#after-the-fixes), without `--drift`, had kept it.
 
