@@ -2,6 +2,23 @@
 
 An independent check of [the promises](../../testing/promises.md), with real processes.
 
+## The strict run
+
+All 35 rounds ran once on 9b5f2c7e, built as `make audit` builds it, at the default pace and four at once. They took 29 minutes and had 17.7 million commits. Two later fixes, of locks and of signal stacks, are not covered.
+**No round lost a commit, gave a wrong answer, crashed, or evicted a healthy instance. But nine failed,** on waits, refusals and the release of space. **The machine was not idle:** its 32 cores had a load of 70 to 160, from these rounds, a build and other checks.
+No round was repeated, so the machine's share in these failures is not known.
+
+| rounds | finding |
+|---|---|
+| both with all trades | Changes of schema, and requests behind them, took up to 24 s, and one in each got 40001. `TRUNCATE` had not freed half of the runs when the audit gave up. The rehearsal below found the same. |
+| five others | Drains, rolling restarts or an instance's removal stalled payments for 0.31 to 0.72 s, against 0.25. In one of them a write beside a migration got 57P03 during the restart, and in another a client was ended with 25P03 for keeping others waiting. |
+| the one with full disks | A payment took 11.7 s in `clock-jumps`, against 2. **Not traced.** |
+| one of single faults | `TRUNCATE` gave no space for 38 s. |
+
+The ignored tests of `audit.rs`, which plant bugs, were not run.
+
+**The scenarios,** at 40,000 a second on [separate machines](sixteen-against-four.md#3-and-4-the-scenarios), did not pass.
+
 ## A rehearsal on a busy machine
 
 Thirty of the whole audit's 35 rounds ran, with every kind of fault that it has and 6 million commits. None showed a lost commit, a wrong answer or a crash.

@@ -46,6 +46,8 @@ The audit judged 209,101 commits and 457 unknown outcomes, and every promise tha
 
 It passed on the third run. The first two ended through mistakes of the script, after the last kill: one expected the archiver to survive a switchover, which the manual says it does not, and one lacked the audit's program. The first had verified its books by then.
 
+It was repeated on the release build of 9b5f2c7e, and passed at once: all 519,147 transfers verified.
+
 Step 5 of the changelog was followed by itself, under 500 payments a second, on a cluster of 0.5.0 with disks at two loopback addresses. Finalizing was refused until a third address had a vote, and all 31,603 payments were there.
 The step did not say that `disks add` waits for the new disk's server, and now does.
 

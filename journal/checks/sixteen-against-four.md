@@ -68,3 +68,16 @@ All 24,002,140 transfers verified. **Commits never stopped for more than 0.78 s.
 | a host of disks, with a vote, is held to 100 requests and 2 MiB a second for a minute | | 4.1 s; and 1.3 s after that |
 
 Each hub was started again 5 to 10 s after its cut. Why the first two backlogs grew to 9 s was not traced. In 0.4.1 a starved host stopped all payments for 28 s and more.
+
+## 3 and 4. The scenarios
+
+The release build of 9b5f2c7e, with the scenarios' own settings, 8 instances of 4 cores and 40,000 payments a second offered. **None passed.** These machines could not give a verdict, since the default rule evicts an instance that is far slower than the others, and some were starved by their hosts.
+Each ran once. No record showed a lost commit or a wrong answer.
+
+| scenario | what happened | the books |
+|---|---|---|
+| 1, for 31 minutes | Two instances were evicted as slow, at least eight times in all, beginning before the load. The judge therefore gave up its watch, and its own timetable ended in a panic. It also saw runs that were not deleted in time. Commits never stopped for over 1.2 s, but a backlog reached 105 s. | All 75,721,849 transfers verified. |
+| 2 | One instance stopped serving as the load began, so a bench could not connect, and the load was too light. None of 13,659 writes went astray. | not verified |
+| 3 | Two instances were evicted as slow, and the instance that paused was no longer the one with the long log. The disks refused its 10 late writes. | All 2,582,714 verified. |
+
+All this took 321 core-hours.
