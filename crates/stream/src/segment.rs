@@ -360,7 +360,7 @@ pub(crate) mod tests {
 
     #[test]
     fn golden_bytes_of_a_segment_s_level() {
-        for (level, format) in [(Level::V0_5, 0x01), (Level::V0_6, 0x11)] {
+        for (level, format) in [(Level::V0_5, 0x01), (Level::V0_6, 0x11), (Level::V0_7, 0x21)] {
             let mut bytes = example().at_level(level).frame.bytes().clone();
             assert_eq!((bytes[12], &bytes[13..]), (format, &example().frame.bytes()[13..]));
             assert_eq!(Segment::take(&mut bytes).map(|it| it.level()), Ok(level));

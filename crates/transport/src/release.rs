@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn offers_keep_their_bytes_and_meet_only_if_they_overlap() {
         let offer = |oldest, newest| Offer::of(Level(oldest), Level(newest));
-        assert_eq!(offer(6, 6).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
+        assert_eq!(offer(7, 7).to_bytes(), PROTOCOL_VERSION.to_le_bytes());
         assert_eq!((offer(2, 3).to_bytes(), Offer::from_bytes([38, 1])), ([38, 1], offer(2, 3)));
         assert!(offer(2, 2).meet(offer(2, 3)).is_ok() && offer(3, 4).meet(offer(2, 3)).is_ok());
         assert!(offer(2, 2).meet(offer(3, 3)).unwrap_err().is_later());

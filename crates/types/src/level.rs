@@ -21,10 +21,12 @@ impl Level {
     pub const V0_5: Self = Self(5);
     /// What release 0.6 has added to the messages and formats is used only from this level on.
     pub const V0_6: Self = Self(6);
+    /// Likewise for release 0.7.
+    pub const V0_7: Self = Self(7);
     /// The oldest that this release can serve at, and so roll from. An upgrade with a stop ends here.
     pub const OLDEST: Self = Self::V0_5;
     /// That of this release.
-    pub const CURRENT: Self = Self::V0_6;
+    pub const CURRENT: Self = Self::V0_7;
 
     /// Names the release that brought it.
     pub fn release(self) -> String {

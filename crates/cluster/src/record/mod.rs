@@ -29,7 +29,7 @@ pub(crate) const FORMAT_VERSION: u8 = 8;
 fn format_at(level: Level) -> Option<u8> {
     match level {
         Level::LEGACY => Some(legacy::FORMAT_VERSION),
-        Level::V0_2 | Level::V0_3 | Level::V0_4 | Level::V0_5 | Level::V0_6 => Some(FORMAT_VERSION),
+        _ if (Level::V0_2..=Level::CURRENT).contains(&level) => Some(FORMAT_VERSION),
         _ => (Bug::CAN_BE_PLANTED && level == Level::CURRENT.next()).then_some(FORMAT_VERSION + 1),
     }
 }

@@ -95,7 +95,7 @@ fn a_cluster_rolls_forward_back_and_forward_and_then_refuses_the_old_release() {
         let mut old = cluster.deployment.clone();
         old.credentials = old.credentials.posing_as(OLD);
         let status = Status::collect(&world.runtime(), &old, &Default::default()).await.unwrap();
-        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.6 (level 6)");
+        let is_named = |it: &Option<String>| it.as_deref() == Some("release 0.7 (level 7)");
         assert!(status.disks.iter().all(|it| is_named(&it.other_release)));
         assert!(status.serving.is_none() && is_named(&status.instances[0].other_release));
 
