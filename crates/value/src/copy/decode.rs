@@ -131,7 +131,8 @@ impl CopyDecoder {
 
     fn next_text_row(&mut self, row: &mut Vec<Value>, context: &Context) -> Result<bool> {
         while let Some(line) = self.next_line()? {
-            if &self.buffer[line.clone()] == b"\\." {
+            // Without a newline it is data in CSV, and otherwise a mistake.
+            if &self.buffer[line.clone()] == b"\\." && line.end < self.start {
                 self.saw_end_marker = true;
                 break;
             }
@@ -139,6 +140,11 @@ impl CopyDecoder {
                 return self.read_fields(line, row, context).map(|()| true);
             }
             self.check_header(line)?;
+        }
+        // A file that was cut to nothing has an empty header.
+        if (self.input_ended || self.saw_end_marker) && std::mem::take(&mut self.awaits_header) {
+            self.line_number = 1;
+            self.check_header(0..0)?;
         }
         Ok(false)
     }

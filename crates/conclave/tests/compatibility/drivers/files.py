@@ -35,7 +35,9 @@ with psycopg.connect(autocommit=True) as connection:
             for style in "tb":
                 query = f"select name, name = '{name}' from lines where name = %{style}"
                 assert other.execute(query, [name], binary=style == "b").fetchall() == [(name, True)]
-    assert load(connection, "format csv, header match", b"day,name\n") == "22P04"
+    for data in [b"day,name\n", b"", b"\\.\n", b"name,day\n\\."]:
+        assert load(connection, "format csv, header match", data) == "22P04"
+    assert load(connection, "format csv, header", b"") == []
     assert load(connection, "encoding 'WIN1252'", b"\x81\t\\N\n") == "22P05"
     assert load(connection, "format csv, force_null (day), force_not_null (name)", b',""\n') == [("", None)]
 
