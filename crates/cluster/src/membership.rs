@@ -200,6 +200,17 @@ impl Membership {
         self.agent().record.get().is_some_and(|record| record.view.has_evicted(member))
     }
 
+    /// True only if nobody has joined since `view`, and the programs of all its members have `level`, finalized or not.
+    pub fn all_since_support(&self, view: &View, level: Level) -> bool {
+        self.agent().record.get().is_some_and(|record| {
+            let supports = |it: &Member| {
+                let info = record.member_infos.get(&it.node);
+                info.is_some_and(|info| info.member == *it && info.newest_level >= level)
+            };
+            record.view.latest_lives == view.latest_lives && view.members.iter().all(supports)
+        })
+    }
+
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
         if let Change::Resynced { .. } | Change::VoteSlotResynced { .. } = change {

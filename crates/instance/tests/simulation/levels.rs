@@ -266,6 +266,33 @@ fn no_definition_that_the_old_release_cannot_read_is_stored_before_the_upgrade_i
     });
 }
 
+/// Release 0.5 does not note whether it has updated a row or replaced it.
+#[test]
+fn a_cursor_that_locks_outlives_an_update_once_no_instance_runs_the_old_release() {
+    simulate(0..2, |world| async move {
+        let cluster = start_on(&world, (3, 3), |it| it.cluster.first_level = OLD).await;
+        let replace = "DELETE FROM jobs WHERE id = 45; INSERT INTO jobs VALUES (45, 0)";
+        let update = "UPDATE jobs SET n = n + 1 WHERE id = 45";
+        let fill = "CREATE TABLE jobs AS SELECT id, 0 AS n FROM generate_series(1, 50) id;
+            ALTER TABLE jobs ADD PRIMARY KEY (id)";
+        assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), fill).await.error, None);
+        for (third, change, error) in
+            [(OLD, update, Some("40001")), (NEW, update, None), (NEW, replace, Some("40001"))]
+        {
+            cluster.install(&cluster.node(3), third);
+            assert_eq!(settle(&cluster).await, OLD);
+            let [mut job, mut other] =
+                [connect(&cluster, 1).await, connect(&cluster, 3).await].map(Result::unwrap);
+            let open =
+                "BEGIN; DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE; FETCH 10 c";
+            assert_eq!(ask(&mut job, open).await.error, None);
+            assert_eq!(ask(&mut other, change).await.error, None);
+            assert_eq!(crate::drains::code(&ask(&mut job, "FETCH ALL c").await), error, "{change}");
+            ask(&mut job, "ROLLBACK").await;
+        }
+    });
+}
+
 #[test]
 fn golden_bytes_of_a_group_in_a_report() {
     let start = b"\x02\x01\x01t\x03\0\0\0\0\0\0\0\x40";

@@ -56,9 +56,9 @@ impl<'a> Departures<'a> {
 }
 
 impl Snapshot {
-    /// Members of an earlier release do not note departures.
+    /// Members of release 0.5 do not note departures. This holds for the writes that were found before the call.
     fn knows_departures(&self) -> bool {
-        self.view.level >= Level::V0_6
+        self.view.level >= Level::V0_6 || self.membership.all_since_support(&self.view, Level::V0_6)
     }
 
     /// Those of the ascending keys that a row has left since the cut. One may be listed for both ways.
