@@ -1146,6 +1146,14 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A newcomer and the manual](checks/a-newcomer-and-the-manual.md)
 - [An independent review of the last changes of 0.6.0](checks/review-of-the-last-changes-0.6.0.md)
 - [1200. A deadlock beside a restless waiter](decisions/1200-the-oldest-cycle.md)
+- [An afternoon before an offset was stored as another moment](bugs/afternoon-before-an-offset.md)
+- [An empty file matched any header](bugs/an-empty-file-matched-any-header.md)
+- [Stored patterns changed their meaning in an upgrade](bugs/stored-patterns-changed-their-meaning.md)
+- [Functions with the name of a type lost their calls](bugs/functions-named-like-types.md)
+- [At level 5, definitions were stored that 0.5.0 cannot use](bugs/level-5-stored-what-0.5-cannot-use.md)
+- [Cursors that lock starved until the upgrade was finalized](bugs/locking-cursors-starved-at-level-5.md)
+- [Indexes that PostgreSQL refuses, and two wrong codes](bugs/indexes-that-postgresql-refuses.md)
+- [1340. A stored text is read as by the release of the cluster's level](decisions/1340-the-reading-of-a-stored-text.md)
 - [1201. What `ACCESS SHARE` holds up](decisions/1201-what-access-share-holds-up.md)
 - [Four small differences and dangers](bugs/four-last-differences.md)
 - [Earlier releases' bugs, tried on 0.6.0](checks/old-bugs-0.6.0.md)

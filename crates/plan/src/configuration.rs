@@ -460,7 +460,7 @@ impl Configuration {
     pub fn context_at(&self, now: i64) -> Context {
         let (zone, interval_style) = (self.zone.clone(), self.interval_style);
         let (date_order, encoding) = (self.date_order, self.encoding);
-        Context { zone, now, interval_style, date_order, encoding, is_called_with_name: false }
+        Context { zone, now, interval_style, date_order, encoding, ..Context::default() }
     }
 
     /// Otherwise it [wants](Self::wants) everything.

@@ -120,6 +120,14 @@ impl Cast {
                 || to == Type::TimestampTz)
     }
 
+    /// Whether PostgreSQL takes it to depend on the session, although it may not here.
+    pub fn is_stable_in_postgresql(&self) -> bool {
+        let elements = self.from.element().zip(self.to.base.element());
+        let (from, to) = elements.unwrap_or((self.from, self.to.base));
+        (from.has_stable_text() && to.is_string())
+            || (from.is_string() && (to.has_stable_text() || to == Type::Time))
+    }
+
     /// The length to which it pads a text, or each text of an array.
     pub fn padded_length(&self) -> usize {
         match (self.to.base.element().unwrap_or(self.to.base), self.to.modifier) {

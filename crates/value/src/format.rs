@@ -38,7 +38,7 @@ impl Value {
             Type::Date => Self::Date(time::parse_date(text, context)?),
             Type::Timestamp => Self::Timestamp(time::parse_timestamp(text, target, context)?),
             Type::TimestampTz => Self::TimestampTz(time::parse_timestamp(text, target, context)?),
-            Type::Interval => Self::Interval(Interval::parse(text)?),
+            Type::Interval => Self::Interval(Interval::parse(text, context.reading)?),
             _ => Self::from_rare_text(target, text, context)?,
         })
     }

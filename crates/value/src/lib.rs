@@ -13,6 +13,7 @@
 //!    can thus be run again, or on another instance, with the same outcome.
 //! 5. No input makes a decoder panic, and no function makes a value above [`VALUE_SIZE_MAX`].
 //! 6. Whatever may take much longer than to copy its arguments burns [`fuel`] as it goes, and so can be stopped.
+//! 7. What a text meant in an earlier release, it still means under that release's [`Reading`].
 
 mod aggregate;
 mod array;
@@ -32,6 +33,7 @@ pub mod keywords;
 mod lsn;
 mod numeric;
 mod password;
+mod reading;
 mod record;
 mod resolve;
 pub mod row;
@@ -56,6 +58,7 @@ pub use inet::Inet;
 pub use lsn::Lsn;
 pub use numeric::Numeric;
 pub use password::prepare_password;
+pub use reading::Reading;
 pub use record::Record;
 pub use resolve::{NoChoice, Resolved, choose_overload, common_type};
 pub use state::SqlState;
@@ -124,4 +127,6 @@ pub struct Context {
     pub encoding: Encoding,
     /// The running routine was called with a `name`, so its variables have the collation "C".
     pub is_called_with_name: bool,
+    /// A former one only for the literals of a stored definition.
+    pub reading: Reading,
 }

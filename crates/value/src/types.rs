@@ -270,6 +270,13 @@ impl Type {
         matches!(self.category(), Category::String)
     }
 
+    /// Whether PostgreSQL takes the text of its values to depend on the session or the catalog.
+    pub(crate) fn has_stable_text(self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp | Self::TimestampTz | Self::Interval)
+            || self.element().is_some()
+            || self.user().is_some()
+    }
+
     /// Whether [`crate::key::decode`] gives back the very value that was encoded. If not, it gives
     /// an equal one that may print otherwise: 1.5 for 1.50, 'a' for 'a  ', 0 for -0, 30 days for
     /// 1 month.

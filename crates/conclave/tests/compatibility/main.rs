@@ -11,6 +11,7 @@ mod databases;
 mod expressions;
 mod feed;
 mod hostile;
+mod immutability;
 mod import;
 mod oracle;
 mod patterns;
@@ -26,6 +27,7 @@ mod security;
 mod serial;
 mod statement_log;
 mod strangers;
+mod times;
 mod written;
 
 use conclave_testbed::{Options, Testbed};

@@ -4,6 +4,7 @@ mod backups;
 mod disks;
 mod former_meanings;
 mod readers;
+mod stored_texts;
 mod troubled;
 
 use std::fs::{self, File};

@@ -124,8 +124,15 @@ impl<'a> Recipe<'a> {
         ) = statement;
         let statement = (source, action, old, new, carried, returning, is_postponed, arguments);
         let mut buffer = codec::encode(&(statement, positions, drawn));
-        let Context { zone, now, interval_style, date_order, encoding, is_called_with_name } =
-            &work.context;
+        let Context {
+            zone,
+            now,
+            interval_style,
+            date_order,
+            encoding,
+            is_called_with_name,
+            reading: _,
+        } = &work.context;
         let context = (zone, now, interval_style, date_order, encoding, is_called_with_name);
         let session = (context, work.attempt.configuration.as_statements_see_it());
         codec::encode_into(&(session, usable_sequences(executor)), &mut buffer);

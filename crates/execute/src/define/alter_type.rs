@@ -5,9 +5,9 @@ use std::sync::Arc;
 use conclave_plan::bind::{Literal, trace_condition, trace_default, trace_formula, trace_view};
 use conclave_plan::catalog::{Catalog, ColumnDefault, Object, Table, View};
 use conclave_plan::plan::{Expression, Operation};
-use conclave_plan::stop::{Flow, error, fail, unsupported};
+use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::TypeAction;
-use conclave_value::{Result, Shape, Type, UserType, Value};
+use conclave_value::{Result, Shape, SqlError, SqlState, Type, UserType, Value};
 
 use super::literals::relabel;
 use super::types::labeled;
@@ -118,7 +118,9 @@ impl TypeDefiner<'_, '_> {
             }
             match values.is_empty() {
                 true => Definer::new(self.executor).put_user(renewed).await?,
-                false => Box::pin(self.write_anew(old, table, values)).await?,
+                false => Box::pin(self.write_anew(old, table, values))
+                    .await
+                    .map_err(refuse_broken_check)?,
             }
         }
         self.executor.work.put_object(Object::Type(new)).await
@@ -139,6 +141,19 @@ impl TypeDefiner<'_, '_> {
             [Some(at), None] => to.clone_into(&mut view.columns[at].name),
         }
         self.executor.work.put_object(Object::View(Arc::new(view))).await
+    }
+}
+
+/// PostgreSQL would keep rows that break a check on a label's text.
+fn refuse_broken_check(stop: Stop) -> Stop {
+    match stop {
+        Stop::Error(error) if error.state == SqlState::CHECK_VIOLATION => {
+            SqlError::unsupported("renaming a label whose text a check needs")
+                .with_detail(error.message.to_string())
+                .with_hint("Drop the check first, and add it again with the new label.")
+                .into()
+        }
+        other => other,
     }
 }
 

@@ -54,6 +54,17 @@ pub(super) fn find_object(
     kind: ObjectKind,
     wanted: &ObjectName,
 ) -> Result<Object> {
+    let name = ast::unqualified(&wanted.name);
+    find_own_object(catalog, kind, wanted).map_err(|error| match error.state {
+        conclave_value::SqlState::UNDEFINED_FUNCTION if conclave_value::is_built_in(name) => {
+            SqlError::unsupported(format_args!("changing the built-in function {name}"))
+        }
+        _ => error,
+    })
+}
+
+/// The same, as if no function were built in.
+fn find_own_object(catalog: &Catalog, kind: ObjectKind, wanted: &ObjectName) -> Result<Object> {
     let (name, noun) = (&wanted.name, format!("{kind:?}").to_lowercase());
     let object = match kind {
         ObjectKind::Role => catalog.role(name).cloned().map(Object::Role),
@@ -113,7 +124,7 @@ impl Definer<'_, '_> {
         let ast::DropStatement { kind, if_exists, cascade, .. } = *statement;
         let (mut dropped, before) = (Vec::new(), self.executor.work.attempt.catalog.clone());
         for wanted in &statement.objects {
-            match find_object(self.catalog(), kind, wanted) {
+            match find_own_object(self.catalog(), kind, wanted) {
                 found if kind == ObjectKind::Schema && (found.is_ok() || wanted.name == PUBLIC) => {
                     self.remove_schema(&wanted.name, cascade, &mut dropped).await?
                 }

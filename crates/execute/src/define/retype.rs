@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, require_plain_formula};
+use conclave_plan::bind::{Binder, require_immutable_formula, require_plain_formula};
 use conclave_plan::catalog::*;
 use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, fail, unsupported};
@@ -185,6 +185,8 @@ fn require_sound(
     table.bind_formulas()?;
     let mut formulas = table.formulas().filter(|(_, it)| retyped.iter().any(|&at| it.reads(at)));
     formulas.try_for_each(|(_, it)| require_plain_formula(&table.columns, it))?;
+    let mut kept = table.kept_formulas().filter(|(_, it)| retyped.iter().any(|&at| it.reads(at)));
+    kept.try_for_each(|(_, it)| require_immutable_formula(&table.columns, it))?;
     for index in &table.indexes {
         if index.expressions.iter().any(|it| it.bound.base() == Type::Json) {
             fail!(UNDEFINED_OBJECT, "data type json has no default operator class");

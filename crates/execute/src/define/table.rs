@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use conclave_plan::bind::{
-    Binder, bind_filling, bind_formula, require_plain_default, require_plain_formula,
+    Binder, bind_filling, bind_formula, require_immutable_formula, require_plain_default,
+    require_plain_formula,
 };
 use conclave_plan::catalog::*;
 use conclave_plan::plan::{Body, Expression, Plan};
@@ -134,8 +135,7 @@ impl Definer<'_, '_> {
             Some(ast::ColumnDefault::Expr(value)) => (Some(ColumnDefault::Text(value.text)), None),
             // It may read the columns that follow it, so `bind_generated` is left to the caller.
             Some(ast::ColumnDefault::Generated(value)) => {
-                let formula =
-                    Formula { text: value.text, columns: Vec::new(), bound: Default::default() };
+                let formula = Formula { text: value.text, ..Formula::default() };
                 (Some(ColumnDefault::Generated(formula)), None)
             }
             Some(ast::ColumnDefault::Serial) => (
@@ -182,7 +182,9 @@ impl Definer<'_, '_> {
         let (context, mut new) = (&self.executor.work.context, Table::clone(&old));
         let immutable = |text: &str, is_condition| match formula(&old, text, is_condition, context)?
         {
-            formula if formula.bound.is_immutable() => Ok::<_, SqlError>(formula),
+            formula if formula.bound.is_immutable() => {
+                require_immutable_formula(&old.columns, &formula).map(|()| formula)
+            }
             _ => fail!(INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE"),
         };
         let mut expressions: Vec<_> = create
@@ -335,6 +337,7 @@ pub(super) fn bind_generated(table: &mut Table, first: usize, context: &Context)
         let column = &table.columns[position];
         let Some(Formula { text, .. }) = column.formula() else { continue };
         let formula = formula(table, text, false, context)?;
+        require_immutable_formula(&table.columns, &formula)?;
         if column.declared.domain().is_some() {
             unsupported!("a generated column of a domain");
         } else if formula.columns.iter().any(|(_, read)| table.columns[*read].formula().is_some()) {
@@ -452,7 +455,7 @@ pub(super) fn formula(
         bound => bound?,
     };
     columns.retain(|(_, position)| read.contains(position));
-    let formula = Formula { text: text.to_owned(), columns, bound };
+    let formula = Formula { text: text.to_owned(), columns, bound, reading: context.reading };
     require_plain_formula(&table.columns, &formula).map(|()| formula)
 }
 

@@ -191,12 +191,16 @@ impl Binder<'_> {
         if let Some(candidate) = self.choose_routine_for(call, &arguments)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
+            // Before release 0.6 no type's name was a cast.
             if candidate.types() != types
                 && !self.is_lenient()
+                && !candidate.routine.predates(conclave_types::Level::V0_6)
                 && built_in.is_err()
                 && self.cast_named(call, &types).is_some()
             {
-                unsupported!("choosing between the function {} and the cast", call.name);
+                let what = format_args!("choosing between the function {} and the cast", call.name);
+                return Err(SqlError::unsupported(what)
+                    .with_hint("For the function, cast its argument to the parameter's type. For the cast, write ::."));
             }
             let name = || (candidate.types() != types).then(|| call.name.clone());
             self.trace(|trace| trace.inexact_calls.extend(name()));
@@ -205,14 +209,23 @@ impl Binder<'_> {
         if built_in.is_err()
             && let Some(target) = self.cast_named(call, &types)
         {
+            self.note_novelty(|| format!("{name} as a cast"));
             return self
                 .convert(arguments.remove(0), target, Coercion::Explicit)
                 .map(Called::Value);
         }
         require_built_in(call, &types)?;
         self.require_one_meaning(name, &types)?;
+        if self.trace.is_some()
+            && crate::catalog::added_at(name, &types) == Some(conclave_types::Level::V0_6)
+        {
+            self.note_novelty(|| format!("this use of {name}"));
+        }
         match (name, &types[..]) {
-            ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
+            ("pg_typeof", [_]) => {
+                self.trace(|it| it.is_stable = true);
+                return self.type_of(call, &arguments[0]).map(Called::Value);
+            }
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
             _ => {}
         }

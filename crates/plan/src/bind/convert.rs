@@ -126,10 +126,14 @@ impl Binder<'_> {
             return Ok(Some(Expression { declared: target, ..value }.collated(collation)));
         }
         self.uses.reads_context |= !cast.is_immutable();
+        self.trace(|it| it.is_stable |= cast.is_stable_in_postgresql());
         let is_literal = value.base() == Type::Unknown;
         let converted = Expression::new(Operation::Cast(cast), vec![value], target);
         // A bad literal is an error now, even if its value has to wait for the session's time zone.
         let folded = self.fold(&converted);
+        if folded.is_some() {
+            self.admit_cast_of_constant(&converted)?;
+        }
         // Stored text follows a new spelling.
         if let (Some(Ok(folded)), true) = (&folded, is_literal && !self.is_in_view) {
             folded.as_constant().inspect(|it| self.uses.note_spellings(it, target.base));

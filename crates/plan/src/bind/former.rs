@@ -3,7 +3,7 @@
 //! A check, an index, a generated column, a default, a view or a trigger's condition is kept as text, and rows rest on what that text meant
 //! when it was stored. So the binder always gives stored text its *former meaning*, that of the release which could
 //! first store it. In a *strict* binding each construct whose former meaning is not PostgreSQL's is an error instead.
-//! Every new definition must pass a strict binding, and every stored one before the upgrade to level 6 is finalized.
+//! Every new definition must pass a strict binding, and every stored one before an upgrade is finalized.
 
 use conclave_value::{Context, Result, SqlError, SqlState, Type, Value};
 
@@ -20,6 +20,8 @@ pub(super) enum Construct {
     WholeRowsInFrom,
     TransactionId,
     OidInJson,
+    DisputedPattern,
+    DisputedTime,
 }
 
 impl Construct {
@@ -47,6 +49,14 @@ impl Construct {
             Self::OidInJson => (
                 "an oid that is made into JSON",
                 "Cast it to text for a string, or to bigint for a number.",
+            ),
+            Self::DisputedPattern => (
+                "a regular expression that earlier releases read otherwise",
+                "In brackets, put a dash last, give small and capital letters a range each, and let one range span U+D7FF and U+E000.",
+            ),
+            Self::DisputedTime => (
+                "a date or an interval that earlier releases read otherwise",
+                "Write it as in ISO 8601.",
             ),
         };
         SqlError::unsupported(format_args!("{what}, in a stored definition,")).with_hint(hint)
@@ -88,6 +98,18 @@ impl Binder<'_> {
 }
 
 impl Trace {
+    /// For one of a strict binding. Rows or index entries hold the results of a text that `is_kept`.
+    fn require_plain(self, is_kept: bool) -> Result<()> {
+        if is_kept && self.is_stable {
+            let message =
+                "functions and casts in an index or a generated column must be marked IMMUTABLE";
+            return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message).with_hint(
+                "Use extract for the parts of a date, or have a trigger fill a plain column.",
+            ));
+        }
+        self.require_same_xid8()
+    }
+
     /// A `bigint` does for an `xid8`, but for the notations that it is read from and its form in JSON.
     fn require_same_xid8(self) -> Result<()> {
         let read = |base, text| {
@@ -113,6 +135,11 @@ pub fn require_plain_formula(columns: &[Column], formula: &Formula) -> Result<()
     Trace::strict().of_formula(columns, formula)?.require_same_xid8()
 }
 
+/// The same for the part of an index or a generated value, which PostgreSQL must also take for immutable.
+pub fn require_immutable_formula(columns: &[Column], formula: &Formula) -> Result<()> {
+    Trace::strict().of_formula(columns, formula)?.require_plain(true)
+}
+
 /// Fails unless the default means what its text does in a query.
 pub fn require_plain_default(catalog: &Catalog, text: &str, base: Type) -> Result<()> {
     Trace::strict().of_default(catalog, text, base)?.require_same_xid8()
@@ -131,7 +158,15 @@ pub fn require_plain_condition(catalog: &Catalog, table: &Table, text: &str) -> 
 impl Table {
     /// Those of its checks, indexes and generated columns, each with what it belongs to.
     pub fn formulas(&self) -> impl Iterator<Item = (String, &Formula)> {
-        let checks = self.checks.iter().map(|it| (format!("check {}", it.name), &it.condition));
+        self.conditions().chain(self.kept_formulas())
+    }
+
+    fn conditions(&self) -> impl Iterator<Item = (String, &Formula)> {
+        self.checks.iter().map(|it| (format!("check {}", it.name), &it.condition))
+    }
+
+    /// Those whose results are stored.
+    pub fn kept_formulas(&self) -> impl Iterator<Item = (String, &Formula)> {
         let parts = self.indexes.iter().flat_map(|index| {
             let parts = index.expressions.iter().chain(&index.predicate);
             parts.map(|it| (format!("index {}", index.name), it))
@@ -139,40 +174,61 @@ impl Table {
         let generated = self.live_columns().filter_map(|(_, column)| {
             Some((format!("generated column {}", column.name), column.formula()?))
         });
-        checks.chain(parts).chain(generated)
+        parts.chain(generated)
     }
+}
+
+/// One of the texts that an object stores.
+struct Traced {
+    part: String,
+    /// See [`Trace::require_plain`].
+    is_kept: bool,
+    trace: Result<Trace>,
 }
 
 impl Catalog {
     /// Names each stored definition that has a former meaning, and says how to write it anew.
     pub fn former_meanings(&self) -> Vec<String> {
-        let describe = |object: &Object, (part, verdict): (String, Result<()>)| {
-            // Any other error is one that the definition has at each use, and so hides no meaning.
-            let error = verdict.err().filter(|it| {
-                [SqlState::FEATURE_NOT_SUPPORTED, SqlState::AMBIGUOUS_FUNCTION].contains(&it.state)
-            })?;
+        // Any other error is one that the definition has at each use, and so hides no meaning.
+        const REFUSALS: [SqlState; 3] = [
+            SqlState::FEATURE_NOT_SUPPORTED,
+            SqlState::AMBIGUOUS_FUNCTION,
+            SqlState::INVALID_OBJECT_DEFINITION,
+        ];
+        let describe = |object: &Object, Traced { part, is_kept, trace }| {
+            let verdict = trace.and_then(|it| it.require_plain(is_kept));
+            let error = verdict.err().filter(|it| REFUSALS.contains(&it.state))?;
             let hint = error.hint.as_ref().map_or(String::new(), |it| format!(" {it}"));
             Some(format!("{part} of {}: {}.{hint}", object.title(), error.message))
         };
-        let of_object =
-            |it| self.verdicts(it).into_iter().filter_map(move |part| describe(it, part));
+        let of_object = |it| {
+            self.traces(it, Trace::strict).into_iter().filter_map(move |text| describe(it, text))
+        };
         self.objects().flat_map(of_object).collect()
     }
 
-    /// The outcome of the strict binding of each text that the object stores.
-    fn verdicts(&self, object: &Object) -> Vec<(String, Result<()>)> {
+    /// What the object's texts use that release 0.5 lacks.
+    pub(crate) fn novelties_of(&self, object: &Object) -> Vec<String> {
+        let traces = self.traces(object, Trace::default).into_iter();
+        traces.flat_map(|it| it.trace).flat_map(|it| it.novelties).collect()
+    }
+
+    /// Binds each text that the object stores.
+    fn traces(&self, object: &Object, begin: fn() -> Trace) -> Vec<Traced> {
+        let traced = |part, trace| Traced { part, is_kept: false, trace };
         let default = |owner: &str, text: &str, base| {
-            (format!("the default{owner}"), require_plain_default(self, text, base))
+            traced(format!("the default{owner}"), begin().of_default(self, text, base))
         };
         let mut all = Vec::new();
         match object {
             Object::Table(table) => {
-                let judge = |(part, it)| (part, require_plain_formula(&table.columns, it));
-                all.extend(table.formulas().map(judge));
+                let formula = |(part, it)| traced(part, begin().of_formula(&table.columns, it));
+                all.extend(table.conditions().map(formula));
+                all.extend(table.kept_formulas().map(|it| Traced { is_kept: true, ..formula(it) }));
                 for it in &table.triggers {
                     let part = || format!("the condition of trigger {}", it.name);
-                    let judge = |text| (part(), require_plain_condition(self, table, text));
-                    all.extend(it.condition.as_deref().map(judge));
+                    let bind = |text| traced(part(), bind_condition(begin(), self, table, text));
+                    all.extend(it.condition.as_deref().map(bind));
                 }
                 for (_, it) in table.live_columns() {
                     if let Some(ColumnDefault::Text(text)) = &it.default {
@@ -185,13 +241,13 @@ impl Catalog {
                 }
             }
             Object::View(view) => {
-                all.push(("the query".to_owned(), require_plain_view(self, view)))
+                all.push(traced("the query".to_owned(), begin().of_view_text(self, view)))
             }
             Object::Domain(domain) => {
                 all.extend(domain.default.iter().map(|it| default("", it, domain.over.base)));
                 for it in &domain.checks {
-                    let verdict = require_plain_formula(&[domain.column()], &it.condition);
-                    all.push((format!("check {}", it.name), verdict));
+                    let trace = begin().of_formula(&[domain.column()], &it.condition);
+                    all.push(traced(format!("check {}", it.name), trace));
                 }
             }
             Object::Routine(routine) => {

@@ -104,6 +104,9 @@ impl Binder<'_> {
     ) -> Result<(Node, Names)> {
         let skipping = locking.filter(|it| it.wait == LockWait::SkipLocked);
         let skipped = skipping.map(|it| self.table_to_skip_in(items, it)).transpose()?;
+        if skipping.is_some() && !matches!(items, [FromItem::Table { .. }]) {
+            self.note_novelty(|| "SKIP LOCKED on a join".to_owned());
+        }
         let mut joined: Option<(Node, Names)> = None;
         for item in items {
             joined = Some(match joined {
@@ -230,6 +233,11 @@ impl Binder<'_> {
         match (schema, common) {
             (None, Some(position)) => return self.common_table(position),
             _ if let Some(relation) = catalog.system_relation(schema, name, self.is_in_view) => {
+                if self.trace.is_some()
+                    && crate::catalog::relation_added_at(name) == Some(conclave_types::Level::V0_6)
+                {
+                    self.note_novelty(|| format!("a use of {name}"));
+                }
                 return self.system_relation(relation);
             }
             (None, _) if catalog.may_mean_a_standard_view(name) => {

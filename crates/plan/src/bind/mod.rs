@@ -21,6 +21,7 @@ mod operands;
 mod overloads;
 mod parts;
 mod query;
+mod readings;
 mod scalar;
 mod scope;
 mod sources;
@@ -42,7 +43,8 @@ use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fu
 pub(crate) use self::call::BUILTINS;
 pub use self::call::is_built_in;
 pub use self::former::{
-    require_plain_condition, require_plain_default, require_plain_formula, require_plain_view,
+    require_immutable_formula, require_plain_condition, require_plain_default,
+    require_plain_formula, require_plain_view,
 };
 use self::locks::Locks;
 pub use self::operands::Operand;
@@ -106,6 +108,10 @@ pub struct Binder<'a> {
     is_in_view: bool,
     /// That text is a check or a part of an index, without which its table cannot be loaded.
     is_in_formula: bool,
+    /// That of stored text.
+    reading: conclave_value::Reading,
+    /// Within a routine that release 0.5 may have stored.
+    is_in_old_routine: bool,
     /// Its rows are those of the routine that it is part of.
     is_returned: bool,
     /// Its query gives the columns of a table.
@@ -261,6 +267,7 @@ pub fn bind_formula(
     // It is bound whenever its table is loaded, and so may rest on nothing else in the catalog.
     let catalog = Catalog::of_columns(columns);
     let mut binder = Binder::of_formula(&catalog, columns, names);
+    binder.reading = context.reading;
     let (expr, is_foreign) =
         (conclave_syntax::parse_expression(text)?, std::cell::Cell::new(false));
     // What the user has defined has had its schema written before it.
@@ -311,6 +318,8 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             is_in_view: false,
             is_in_formula: false,
+            reading: catalog.reading(),
+            is_in_old_routine: false,
             is_returned: false,
             is_for_new_table: false,
             is_for_new_view: false,
@@ -339,7 +348,11 @@ impl<'a> Binder<'a> {
 
     pub(crate) fn in_routine(catalog: &'a Catalog, variables: &'a Variables) -> Self {
         fuel::note(variables.types().len());
-        Self { variables: Some(variables), ..Self::new(catalog, variables.types().to_vec()) }
+        Self {
+            variables: Some(variables),
+            is_in_old_routine: variables.are_of_old_routine,
+            ..Self::new(catalog, variables.types().to_vec())
+        }
     }
 
     /// The query of one that `is_cursor` may be overtaken by its turns.
@@ -437,8 +450,9 @@ impl<'a> Binder<'a> {
     /// it in the default context, which is the same only if its definer's `context` agrees.
     pub fn require_lasting(&self, context: &Context) -> Result<()> {
         self.stored.sequences.iter().try_for_each(|name| self.catalog.sequence(name).map(drop))?;
+        let context = &Context { reading: self.reading, ..context.clone() };
         let differs = |moment: &Expression| {
-            moment.evaluate(&[], context) != moment.evaluate(&[], &Context::default())
+            moment.evaluate(&[], context) != moment.evaluate(&[], &self.reading.context())
         };
         if self.stored.moments.iter().any(differs) {
             return Err(SqlError::unsupported(

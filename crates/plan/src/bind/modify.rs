@@ -545,7 +545,8 @@ fn arbiters(table: &Table, alias: &str, target: &ConflictTarget) -> Result<Vec<P
             // They repeat an index's formulas, and so must be read as those are.
             let bind = |expr| {
                 let binder = Binder::of_row_as(&catalog, table, alias);
-                Binder { is_in_view: true, is_in_formula: true, ..binder }.value_of_row(expr)
+                Binder { is_in_view: true, is_in_formula: true, reading: table.reading(), ..binder }
+                    .value_of_row(expr)
             };
             let parts: Vec<_> = parts.iter().map(bind).collect::<Result<_>>()?;
             let known = filter

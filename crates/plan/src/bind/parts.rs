@@ -236,6 +236,7 @@ impl Binder<'_> {
         let array = if compares && was_unknown { self.compared_with(&left, array)? } else { array };
         // What does not change from row to row is a subquery: it is hashed, and can pick a scan's keys.
         if !is_membership || !is_fixed || self.is_in_view || first_reference == 0 {
+            let function = self.reading_patterns(function, std::slice::from_ref(&array))?;
             let operation = Operation::Quantified(function, all);
             return Ok(Expression::condition(operation, vec![left, array]));
         }

@@ -260,6 +260,8 @@ impl Binder<'_> {
         mut resolved: Resolved<&'static Function>,
         mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
+        let function = resolved.function;
+        self.trace(|it| it.is_stable |= function.is_stable_in_postgresql(&types_of(&arguments)));
         let joins = makes_an_array(resolved.function.name());
         if (joins || searches_an_array(&resolved) || resolved.function.comparison().is_some())
             && resolved.arguments.iter().any(|it| it.element().is_some())
@@ -282,6 +284,8 @@ impl Binder<'_> {
         if resolved.result.is_json() {
             arguments = self.label_oids_for_json(arguments)?;
         }
+        let later = arguments.get(1..).unwrap_or_default();
+        resolved.function = self.reading_patterns(resolved.function, later)?;
         let call =
             Expression::new(Operation::Function(resolved.function), arguments, resolved.result);
         self.uses.reads_context |= !resolved.function.is_immutable();
@@ -296,10 +300,11 @@ impl Binder<'_> {
             return None;
         }
         // Stored text is the administrator's, and its literals must all be read now.
+        let context = &self.literal_reading().context();
         let folded = if self.is_in_view {
-            fold(expression)?
+            fold(expression, context)?
         } else {
-            self.ration.run(|| fold(expression))??
+            self.ration.run(|| fold(expression, context))??
         };
         let constant = folded.as_ref().ok().and_then(Expression::as_constant);
         self.size.part_count += constant.map_or(0, Value::handling_size) / super::PART_BYTES;
@@ -626,9 +631,9 @@ impl Binder<'_> {
             if resolved.result != Type::Bool {
                 fail!(DATATYPE_MISMATCH, "operator {symbol} must return type boolean");
             }
-            tests.push(
-                resolved.function.collated(operand.collation.max(output.collation.implied())),
-            );
+            let test =
+                resolved.function.collated(operand.collation.max(output.collation.implied()));
+            tests.push(self.reading_patterns(test, std::slice::from_ref(output))?);
             if resolved.function.comparison().is_some() {
                 [operand, *output] = self.compared([operand, take(output)])?;
             }
@@ -678,7 +683,7 @@ pub(super) fn subquery_task(
 }
 
 /// Computes an immutable operation now, if all its operands are constants.
-fn fold(expression: &Expression) -> Option<Result<Expression>> {
+fn fold(expression: &Expression, context: &Context) -> Option<Result<Expression>> {
     if let Operation::Function(function) = expression.operation
         && effort::is_costly(
             function,
@@ -688,8 +693,7 @@ fn fold(expression: &Expression) -> Option<Result<Expression>> {
         return None;
     }
     let is_constant = expression.operands.iter().all(|operand| operand.as_constant().is_some());
-    let value: Result<Value> =
-        is_constant.then(|| expression.evaluate(&[], &Context::default()))?;
+    let value: Result<Value> = is_constant.then(|| expression.evaluate(&[], context))?;
     Some(value.map(|value| {
         Expression::constant(value, expression.declared).collated(expression.collation)
     }))

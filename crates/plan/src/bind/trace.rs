@@ -31,6 +31,10 @@ pub struct Trace {
     pub(super) has_former_xid8: bool,
     /// It calls a function that gives JSON. No operator or cast makes JSON of an `xid8`.
     pub(super) makes_json: bool,
+    /// It calls or casts by what PostgreSQL allows in no index.
+    pub(super) is_stable: bool,
+    /// What it uses that release 0.5 lacks.
+    pub(crate) novelties: Vec<String>,
     /// Present only if they are asked for.
     operands: Option<Operands>,
 }
@@ -154,6 +158,11 @@ impl Binder<'_> {
         }
     }
 
+    /// Must accompany the use of anything that release 0.6 has brought.
+    pub(super) fn note_novelty(&mut self, what: impl FnOnce() -> String) {
+        self.trace(|it| it.novelties.push(what()));
+    }
+
     /// A literal is converted far from where it is met, so it takes its position along. It has no type
     /// yet, and so no use for a length.
     #[inline]
@@ -264,8 +273,11 @@ impl Trace {
     pub(super) fn of_formula(self, columns: &[Column], formula: &Formula) -> Result<Self> {
         let (catalog, expr) =
             (Catalog::of_columns(columns), conclave_syntax::parse_expression(&formula.text)?);
-        Binder::of_formula(&catalog, columns, &formula.columns)
-            .traced(self, |it| it.expression(&expr))
+        Binder {
+            reading: formula.reading,
+            ..Binder::of_formula(&catalog, columns, &formula.columns)
+        }
+        .traced(self, |it| it.expression(&expr))
     }
 
     pub(super) fn of_default(self, catalog: &Catalog, text: &str, base: Type) -> Result<Self> {

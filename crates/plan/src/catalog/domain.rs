@@ -46,13 +46,13 @@ impl Domain {
     pub fn formula(&self, text: &str, context: &Context) -> Result<Formula> {
         let columns = vec![(Self::VALUE.to_owned(), 0)];
         let (bound, _) = bind_formula(&[self.column()], text, &columns, true, context)?;
-        Ok(Formula { text: text.to_owned(), columns, bound })
+        Ok(Formula { text: text.to_owned(), columns, bound, reading: context.reading })
     }
 
     pub(super) fn bind_formulas(&mut self) -> Result<()> {
         for position in 0..self.checks.len() {
-            let text = &self.checks[position].condition.text;
-            self.checks[position].condition = self.formula(text, &Context::default())?;
+            let Formula { text, reading, .. } = &self.checks[position].condition;
+            self.checks[position].condition = self.formula(text, &reading.context())?;
         }
         Ok(())
     }

@@ -5,11 +5,10 @@ use conclave_types::Level;
 use conclave_value::{Result, Type, resolve_function};
 
 use super::vintage::added_at;
-use super::{Catalog, Formula, Object, stored_key};
-use crate::plan::{Expression, Operation};
+use super::{Catalog, Object, stored_key};
 use crate::stop::error;
 
-/// Refuses `what` unless the cluster has the `level` of this release.
+/// Refuses `what` unless the cluster has at least level 6.
 pub fn require_finalized(level: Level, what: &str) -> Result<()> {
     match level >= Level::V0_6 {
         true => Ok(()),
@@ -31,8 +30,7 @@ impl Catalog {
         if let Some(new) = object.types().into_iter().find(|it| it.is_of_level_6()) {
             return refuse(&format!("the type {new}"));
         }
-        // A formula is bound as its table is loaded, so all that it has counts. Other texts are bound when they are used.
-        let formulas = match object {
+        match object {
             Object::Table(table) if table.indexes.iter().any(|it| it.has_equal_nulls) => {
                 return refuse("NULLS NOT DISTINCT");
             }
@@ -49,14 +47,13 @@ impl Catalog {
             {
                 return refuse("a default for defer_inserts");
             }
-            Object::Table(table) => Vec::from_iter(table.formulas().map(|it| it.1)),
-            Object::Domain(domain) => domain.checks.iter().map(|it| &it.condition).collect(),
-            _ => Vec::new(),
-        };
-        for formula in formulas {
-            if formula.bound.any(&is_of_level_6) || may_call_date_of_text(formula)? {
-                return refuse("this check, index or generated column");
-            }
+            _ => {}
+        }
+        // Release 0.6 has stored some at this level, which must not block other changes of their objects.
+        let novelties = self.novelties_of(object);
+        let earlier = || self.object(&object.key()).map_or(0, |it| self.novelties_of(it).len());
+        if let Some(novelty) = novelties.last().filter(|_| novelties.len() > earlier()) {
+            return refuse(novelty);
         }
         for text in object.clone().texts_mut() {
             let references = conclave_syntax::references(text)?;
@@ -87,22 +84,4 @@ impl Catalog {
             _ => false,
         }
     }
-}
-
-fn is_of_level_6(part: &Expression) -> bool {
-    let types = Vec::from_iter(part.operands.iter().map(Expression::base));
-    matches!(part.operation, Operation::Function(it) if added_at(it.name(), &types) == Some(Level::V0_6))
-}
-
-/// `date` was a function before, but not of a text.
-fn may_call_date_of_text(formula: &Formula) -> Result<bool> {
-    let is_it = |part: &Expression| {
-        matches!(part.operation, Operation::Cast(_))
-            && part.base() == Type::Date
-            && part.operands[0].base().is_string()
-    };
-    let is_call = |it: &(Referent, String)| {
-        matches!(it.0, Referent::Function | Referent::BuiltIn) && it.1 == "date"
-    };
-    Ok(formula.bound.any(&is_it) && conclave_syntax::references(&formula.text)?.iter().any(is_call))
 }

@@ -59,6 +59,7 @@ pub use table::*;
 pub use table_locks::{Announcement, Exclusion, Holder, TableLock, TableLockTarget};
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
+pub(crate) use vintage::{added_at, relation_added_at};
 
 use self::versions::{Topic, Versions};
 use crate::routine::Program;
@@ -103,6 +104,8 @@ struct Contents {
     /// In the maintenance database, the objects of the real one.
     hidden: Option<Map<ObjectKey, Object>>,
     versions: Versions,
+    /// That of the level at which it was read.
+    reading: conclave_value::Reading,
 
     // The rest is derived from the objects.
     names: HashMap<String, Arc<Named>>,

@@ -20,7 +20,9 @@ use std::sync::Arc;
 
 use conclave_transaction::{Cursor, Direction, Intent, RowMap, Transaction, TreeId};
 use conclave_types::{Level, codec};
+use conclave_value::Reading;
 
+use super::vintage::reading_at;
 use super::{
     Catalog, Contents, Edit, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention, SchemaVersion,
     TableLock, Versions, Vintage,
@@ -121,7 +123,7 @@ fn encode_object(object: &Object) -> Vec<u8> {
     bytes
 }
 
-fn decode_object(bytes: &[u8]) -> Flow<Object> {
+fn decode_object(bytes: &[u8], reading: Reading) -> Flow<Object> {
     let (mut object, mut rest) = codec::decode_prefix(bytes).map_err(bad_entry)?;
     while !rest.is_empty() {
         let extension;
@@ -165,12 +167,26 @@ fn decode_object(bytes: &[u8]) -> Flow<Object> {
             _ => return Err(bad_entry("it is too long")),
         }
     }
+    object.assume_reading(reading);
     prepare(&mut object).map(|()| object)
 }
 
-fn load_object(bytes: &[u8], upgraded_from: Option<Level>) -> Flow<Object> {
-    let mut object = decode_object(bytes)?;
-    object.assume_vintage(upgraded_from);
+/// What the meaning of an object depends on, besides its bytes.
+#[derive(Clone, Copy)]
+struct Levels {
+    present: Level,
+    upgraded_from: Option<Level>,
+}
+
+impl Levels {
+    fn of(transaction: &Transaction) -> Self {
+        Self { present: transaction.level(), upgraded_from: transaction.upgraded_from() }
+    }
+}
+
+fn load_object(bytes: &[u8], levels: Levels) -> Flow<Object> {
+    let mut object = decode_object(bytes, reading_at(levels.present))?;
+    object.assume_vintage(levels.upgraded_from);
     Ok(object)
 }
 
@@ -217,9 +233,11 @@ impl Catalog {
         let (head, mut catalog) = (rows.get(VERSION_KEY).map(Vec::as_slice), Self::default());
         catalog.version = decode_version(head)?;
         let contents = Arc::make_mut(&mut catalog.contents);
+        let levels = Levels { present: Level::OLDEST, upgraded_from: None };
+        contents.reading = reading_at(levels.present);
         for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
             let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
-            objects.try_for_each(|(key, value)| add_row(contents, key, value, None))?;
+            objects.try_for_each(|(key, value)| add_row(contents, key, value, levels))?;
         }
         contents.last_oid = decode_last_oid(head);
         Ok(catalog)
@@ -243,6 +261,7 @@ impl Catalog {
         };
         let head = transaction.get(TreeId::ROOT, VERSION_KEY, Intent::Read).await?;
         contents.last_oid = decode_last_oid(head);
+        contents.reading = reading_at(transaction.level());
         transaction.confirm().await?;
         Ok(Self {
             version,
@@ -269,10 +288,10 @@ impl Catalog {
         let (mut changed, mut contents) = (BTreeSet::new(), Contents::clone(&self.contents));
         scan(transaction, cursor, |_, value| decode(value).map(|key| _ = changed.insert(key)))
             .await?;
-        let (mut changes, upgraded_from) = (Vec::new(), transaction.upgraded_from());
+        let (mut changes, levels) = (Vec::new(), Levels::of(transaction));
         for key in changed {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
-            changes.push((key, value.map(|it| load_object(it, upgraded_from)).transpose()?));
+            changes.push((key, value.map(|it| load_object(it, levels)).transpose()?));
         }
         contents.advance(version, changes);
         Ok(contents)
@@ -280,24 +299,18 @@ impl Catalog {
 }
 
 async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
-    let (mut contents, upgraded_from) = (Contents::default(), transaction.upgraded_from());
+    let (mut contents, levels) = (Contents::default(), Levels::of(transaction));
     for prefix in [OBJECT_PREFIX, TRANSIENT_PREFIX] {
         let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
-        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, upgraded_from))
-            .await?;
+        scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, levels)).await?;
     }
     Ok(contents)
 }
 
-fn add_row(
-    contents: &mut Contents,
-    key: &[u8],
-    value: &[u8],
-    upgraded_from: Option<Level>,
-) -> Flow<()> {
+fn add_row(contents: &mut Contents, key: &[u8], value: &[u8], levels: Levels) -> Flow<()> {
     match key.starts_with(VOID_TABLE_LOCKS) {
         true => Ok(()),
-        false => load_object(value, upgraded_from).map(|it| contents.set(it.key(), Some(it))),
+        false => load_object(value, levels).map(|it| contents.set(it.key(), Some(it))),
     }
 }
 
@@ -415,7 +428,9 @@ mod tests {
     fn golden_bytes_of_a_retention() {
         let stored = [&codec::encode(&aged_table())[..], b"\0\0\x84\x04"].concat();
         assert_eq!(encode_object(&aged_table()), stored);
-        let Ok(Object::Table(table)) = decode_object(&stored) else { panic!("it is no table") };
+        let Ok(Object::Table(table)) = decode_object(&stored, Reading::Current) else {
+            panic!("it is no table")
+        };
         assert_eq!(table.horizon(), Some(conclave_transaction::RowAge(258)));
     }
 
@@ -509,7 +524,10 @@ mod tests {
         );
         assert_eq!(encode_object(role), b"\x04\x04\x01r\x01\0\0\0\x02");
         for stored in [publication, table, role].map(encode_object) {
-            assert_eq!(decode_object(&stored).ok().map(|it| encode_object(&it)), Some(stored));
+            assert_eq!(
+                decode_object(&stored, Reading::Current).ok().map(|it| encode_object(&it)),
+                Some(stored)
+            );
         }
     }
 
@@ -542,7 +560,9 @@ mod tests {
         conclave_simulator::fuzz(
             "objects of the catalog",
             &[&schema(), &domain, &encode_object(&aged_table()), &publication, &table, &role],
-            |input| decode_object(input).ok().map(|object| encode_object(&object)),
+            |input| {
+                decode_object(input, Reading::Current).ok().map(|object| encode_object(&object))
+            },
         );
     }
 }

@@ -5,7 +5,7 @@ mod layout;
 use conclave_syntax::ast::{Deferral, OnCommit, ReferentialAction, unqualified};
 use conclave_transaction::TreeId;
 use conclave_types::codec;
-use conclave_value::{Context, DeclaredType, Result, SqlError, Value, key};
+use conclave_value::{Context, DeclaredType, Reading, Result, SqlError, Value, key};
 use serde::{Deserialize, Serialize};
 
 pub use self::layout::{TypedRow, encode_columns};
@@ -126,7 +126,7 @@ pub struct Check {
 }
 
 /// An expression of one row.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Formula {
     pub text: String,
     /// The columns that the text names, by the names they had then.
@@ -134,6 +134,15 @@ pub struct Formula {
     /// Over a frame that is just the row.
     #[serde(skip)]
     pub bound: Expression,
+    /// That of the level at which it was loaded. A new one means the same under all.
+    #[serde(skip)]
+    pub reading: Reading,
+}
+
+impl PartialEq for Formula {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.text, &self.columns, &self.bound) == (&other.text, &other.columns, &other.bound)
+    }
 }
 
 impl Formula {
@@ -544,7 +553,7 @@ impl Table {
         let bind = |formula: &mut Formula, is_condition| -> Result<()> {
             let (text, names) = (&formula.text, &formula.columns);
             formula.bound =
-                bind_formula(&columns, text, names, is_condition, &Default::default())?.0;
+                bind_formula(&columns, text, names, is_condition, &formula.reading.context())?.0;
             Ok(())
         };
         self.checks.iter_mut().try_for_each(|check| bind(&mut check.condition, true))?;

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use conclave_types::Level;
-use conclave_value::Type;
+use conclave_value::{Reading, Type};
 
-use super::{Catalog, Edit, Object, Routine};
+use super::{Catalog, ColumnDefault, Edit, Object, Routine, Table};
 use crate::system::{self, SystemRelation};
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -62,7 +62,25 @@ pub(crate) fn added_at(name: &str, arguments: &[Type]) -> Option<Level> {
     is_at_4.then_some(Level::V0_4)
 }
 
+/// Stored text is read as by the release that can still run beside this one, and that has written its rows.
+/// From level 7 on it means the same under all readings.
+pub(super) fn reading_at(level: Level) -> Reading {
+    if level < Level::V0_6 { Reading::Of0_5 } else { Reading::Of0_6 }
+}
+
+impl Table {
+    /// The oldest of its formulas'.
+    pub(crate) fn reading(&self) -> Reading {
+        self.formulas().map(|it| it.1.reading).min().unwrap_or_default()
+    }
+}
+
 impl Routine {
+    /// Whether a release before that of `level` may have stored it.
+    pub(crate) fn predates(&self, level: Level) -> bool {
+        !matches!(self.vintage, Vintage::Seen(own) | Vintage::Stored(own) if own >= level)
+    }
+
     pub(crate) fn seniority(&self, name: &str, arguments: &[Type]) -> Seniority {
         match (added_at(name, arguments), self.vintage) {
             (None, _) => Seniority::Younger,
@@ -83,6 +101,29 @@ impl Object {
         {
             Arc::make_mut(routine).vintage = Vintage::Seen(level);
         }
+    }
+
+    /// For an object that has been read, before its formulas are bound.
+    pub(super) fn assume_reading(&mut self, reading: Reading) {
+        let mut formulas = Vec::new();
+        match self {
+            Self::Table(table) => {
+                let Table { checks, indexes, columns, .. } = Arc::make_mut(table);
+                formulas.extend(checks.iter_mut().map(|it| &mut it.condition));
+                for index in indexes {
+                    formulas.extend(index.expressions.iter_mut().chain(&mut index.predicate));
+                }
+                formulas.extend(columns.iter_mut().filter_map(|it| match &mut it.default {
+                    Some(ColumnDefault::Generated(formula)) => Some(formula),
+                    _ => None,
+                }));
+            }
+            Self::Domain(domain) => {
+                formulas.extend(Arc::make_mut(domain).checks.iter_mut().map(|it| &mut it.condition))
+            }
+            _ => {}
+        }
+        formulas.into_iter().for_each(|it| it.reading = reading);
     }
 
     /// For an object that is to be written.
@@ -114,7 +155,21 @@ const ADDED_RELATIONS: [&str; 15] = [
     "pg_stat_statements_info",
 ];
 
+/// The level that brought this relation of the catalog, unless all have had it.
+pub(crate) fn relation_added_at(name: &str) -> Option<Level> {
+    match name {
+        "pg_publication_tables" | "pg_replication_slots" => Some(Level::V0_4),
+        "column_privileges" | "role_table_grants" | "table_privileges" => Some(Level::V0_6),
+        _ => ADDED_RELATIONS.contains(&name).then_some(Level::V0_6),
+    }
+}
+
 impl Catalog {
+    /// That of its views, defaults and conditions.
+    pub(crate) fn reading(&self) -> Reading {
+        self.contents.reading
+    }
+
     /// The one that a name means, unless the user's was there first. Stored text has the schema of that.
     pub(crate) fn system_relation(
         &self,

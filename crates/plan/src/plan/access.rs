@@ -108,7 +108,8 @@ impl Scan {
         let mut own = index.predicate.iter().flat_map(|it| it.bound.clone().into_conjuncts());
         let is_readable = !index.is_inverted()
             && index.expressions.iter().all(|it| it.bound.base().is_indexable());
-        is_readable && own.all(is_known)
+        let mut formulas = index.expressions.iter().chain(&index.predicate);
+        is_readable && own.all(is_known) && !formulas.any(|it| it.bound.has_disputed_pattern())
     }
 
     /// Whether it filters by a column that an index's formula combines with a constant.

@@ -53,6 +53,7 @@ pub(super) fn compile(
     let mut variables = Variables::default();
     variables.yield_to_columns = routine.is_sql;
     variables.are_of_condition = source.is_condition;
+    variables.are_of_old_routine = routine.predates(conclave_types::Level::V0_6);
     let mut outputs = Vec::new();
     for (parameter, declared) in routine.declared_parameters() {
         let scalar = variables.allocate(declared);

@@ -279,7 +279,7 @@ impl Routine {
             returns: None,
             domains: Default::default(),
             aggregate: None,
-            vintage: Default::default(),
+            vintage: crate::catalog::Vintage::Seen(conclave_types::Level::CURRENT),
             returns_set: false,
             is_sql: false,
             body: String::new(),

@@ -26,6 +26,8 @@ pub struct Variables {
     pub yield_to_columns: bool,
     /// They are those of a trigger's `WHEN`, which an earlier release may have stored.
     pub(crate) are_of_condition: bool,
+    /// They are those of a routine that release 0.5 may have stored.
+    pub(crate) are_of_old_routine: bool,
     /// The records that the next instruction has been found to get with other fields than the text gives.
     pub(super) found: Vec<Record>,
     /// The records that the next instruction reads: their slots, and the shapes that it expects.

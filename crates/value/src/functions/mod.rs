@@ -211,6 +211,18 @@ impl Function {
         !self.reads_context
     }
 
+    /// Whether PostgreSQL takes a call with these types to depend on the session, although it may not here.
+    pub fn is_stable_in_postgresql(&self, arguments: &[Type]) -> bool {
+        match self.name() {
+            "to_char" | "to_date" | "to_number" | "convert_from" | "convert_to" => true,
+            "date_trunc" => self.result == Type::TimestampTz,
+            "||" | "quote_literal" | "quote_nullable" => {
+                self.result == Type::Text && arguments.iter().any(|it| it.has_stable_text())
+            }
+            _ => false,
+        }
+    }
+
     /// Set if this compares two values of one type in the order of `Value::cmp` and of keys.
     #[inline]
     pub fn comparison(&self) -> Option<Comparison> {

@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use super::text::{Fault, number, read_clock, take_while, write_clock};
+use super::text::{Fault, Keyword, number, read_clock, take_while, write_clock};
 use super::{DAY, HOUR, Interval, MINUTE, SECOND};
-use crate::{Result, Type};
+use crate::{Reading, Result, Type};
 
 /// How an interval is written. Either is read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -97,8 +97,8 @@ impl Interval {
         }
     }
 
-    pub(crate) fn parse(text: &str) -> Result<Self> {
-        let mut sum = Sum::default();
+    pub(crate) fn parse(text: &str, reading: Reading) -> Result<Self> {
+        let mut sum = Sum { is_former: reading.is_former(), ..Sum::default() };
         let read = match text.strip_prefix('P') {
             Some(designated) => sum.read_iso(designated),
             None => sum.read_words(&text.to_ascii_lowercase()),
@@ -109,6 +109,8 @@ impl Interval {
 
 #[derive(Default)]
 struct Sum {
+    /// Whether the text is read as before release 0.7.
+    is_former: bool,
     months: i128,
     days: i128,
     microseconds: i128,
@@ -126,6 +128,7 @@ fn take_quantity<'a>(rest: &mut &'a str) -> &'a str {
 
 impl Sum {
     fn read_words(&mut self, mut rest: &str) -> Result<(), Fault> {
+        let mut has_clock = false;
         loop {
             take_while(&mut rest, |next| next.is_ascii_whitespace() || next == '@' || next == ',');
             if rest.trim_ascii_end() == "ago" {
@@ -153,14 +156,21 @@ impl Sum {
                 return Err(Fault::Unusual);
             } else if unsigned.contains(':') {
                 self.mark(CLOCK_UNITS)?;
+                has_clock = true;
                 self.microseconds += sign * i128::from(read_clock(unsigned)?);
             } else if let Some((years, months)) = unsigned.split_once('-') {
                 let months =
                     Some(number(months)?).filter(|&months| months < 12).ok_or(Fault::Range)?;
                 self.add(&(sign * i128::from(number(years)? * 12 + months)).to_string(), "month")?;
             } else {
-                let unit = self.take_unit(&mut rest)?;
+                let (unit, before) = (self.take_unit(&mut rest)?, self.microseconds);
                 self.add(quantity, unit)?;
+                // PostgreSQL forgets the hours in a fraction that follows a clock, and wants a digit after a sign.
+                let is_forgotten = has_clock && self.microseconds != before;
+                let lacks_digit = unsigned.starts_with('.') && unsigned != quantity;
+                if (is_forgotten || lacks_digit) && !self.is_former {
+                    return Err(Fault::Unusual);
+                }
             }
         }
     }
@@ -172,7 +182,13 @@ impl Sum {
             "" if rest.is_empty() => Ok("second"),
             "" if take_quantity(&mut { rest }).contains(':') => Ok("day"),
             "" | "ago" => Err(Fault::Unusual),
-            unit => Ok(unit),
+            unit if self.is_former => Ok(unit),
+            // As in a date, only a keyword ends before a plus or a digit.
+            unit => match rest.bytes().next() {
+                Some(b'-' | b'.') => Err(Fault::Unusual),
+                Some(b'+' | b'0'..=b'9') if Keyword::of(unit).is_none() => Err(Fault::Unusual),
+                _ => Ok(unit),
+            },
         }
     }
 

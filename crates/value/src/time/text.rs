@@ -164,7 +164,7 @@ fn read(text: &str, context: &Context) -> Result<Moment, Fault> {
         }
         _ => {}
     }
-    let mut fields = Fields::default();
+    let mut fields = Fields { is_former: context.reading.is_former(), ..Fields::default() };
     while let Some(first) = rest.bytes().next() {
         match first {
             b'0'..=b'9' => fields.read_digits(&mut rest)?,
@@ -229,8 +229,43 @@ fn position_in(names: &[&str], word: &str) -> Option<i64> {
     names.iter().position(matches).map(|index| index as i64)
 }
 
+/// The words that PostgreSQL knows in a date, other than the names of zones.
+#[derive(Clone, Copy)]
+pub(super) enum Keyword {
+    Month(i64),
+    Weekday,
+    Afternoon(bool),
+    BeforeChrist(bool),
+    DaysAhead(i64),
+    BeforeTime,
+    Noise,
+    Rare,
+}
+
+impl Keyword {
+    pub(super) fn of(word: &str) -> Option<Self> {
+        Some(match word {
+            "t" => Self::BeforeTime,
+            "am" | "pm" => Self::Afternoon(word == "pm"),
+            "ad" | "bc" => Self::BeforeChrist(word == "bc"),
+            "at" | "on" => Self::Noise,
+            "yesterday" => Self::DaysAhead(-1),
+            "today" => Self::DaysAhead(0),
+            "tomorrow" => Self::DaysAhead(1),
+            "j" | "jd" | "julian" | "y" | "m" | "d" | "h" | "mm" | "s" | "allballs" | "dst"
+            | "tues" | "weds" | "thur" | "thurs" | "epoch" | "now" | "infinity" | "dow" | "doy"
+            | "isodow" | "isoyear" => Self::Rare,
+            _ if position_in(&WEEKDAY_NAMES, word).is_some() => Self::Weekday,
+            _ => Self::Month(position_in(&MONTH_NAMES, word)? + 1),
+        })
+    }
+}
+
 #[derive(Default)]
 struct Fields {
+    /// Whether the text is read as before release 0.7.
+    is_former: bool,
+    weekday: Option<()>,
     /// The date's numbers in the order written, each with its count of digits.
     numbers: Vec<(i64, usize)>,
     month_by_name: Option<i64>,
@@ -269,6 +304,13 @@ impl Fields {
     }
 
     fn read_date(&mut self, date: &str, separator: char) -> Result<(), Fault> {
+        // PostgreSQL allows only a zone before a date that is written as one word.
+        let is_first = (self.weekday, self.afternoon, self.before_christ) == (None, None, None);
+        if !is_first && !self.is_former {
+            return Err(Fault::Syntax);
+        } else if matches!(self.zone, Some(Zone::Named(_))) && !self.is_former {
+            return Err(Fault::Unusual);
+        }
         for part in date.split(separator) {
             match position_in(&MONTH_NAMES, part) {
                 Some(month) => set_once(&mut self.month_by_name, month + 1)?,
@@ -313,43 +355,58 @@ impl Fields {
     fn read_word(&mut self, rest: &mut &str, context: &Context) -> Result<(), Fault> {
         let whole = *rest;
         let word = take_while(rest, |next| next.is_ascii_lowercase());
-        if rest.starts_with(['/', '_', '+', '-', '.']) {
+        let keyword = Keyword::of(word);
+        // A keyword ends before a plus or a digit. Any other word goes on, as in `UTC+3` or `EST5EDT`.
+        let goes_on = match rest.bytes().next() {
+            Some(b'/' | b'_' | b'-' | b'.') => true,
+            Some(b'+') => keyword.is_none() || self.is_former,
+            Some(b'0'..=b'9') => keyword.is_none() && !self.is_former,
+            _ => false,
+        };
+        if goes_on {
             *rest = whole;
             let compound =
                 take_while(rest, |next| next.is_ascii_alphanumeric() || "/_+-.:".contains(next));
-            return match self.date_parts() {
-                0 if position_in(&MONTH_NAMES, word).is_some() => Err(Fault::Unusual),
-                0 => Err(Fault::Syntax),
-                _ => set_once(
-                    &mut self.zone,
-                    Zone::Named(TimeZone::find(compound).map_err(Fault::Other)?),
-                ),
+            return match (self.date_parts(), keyword) {
+                (0, Some(Keyword::Month(_))) => Err(Fault::Unusual),
+                (0, _) => Err(Fault::Syntax),
+                _ if !self.is_former && !self.may_name_zone(compound) => Err(Fault::Unusual),
+                _ => {
+                    // The notation of POSIX allows nearly anything around a number.
+                    let zone = TimeZone::find(compound).map_err(|error| {
+                        let has_number = compound.contains(|it: char| it.is_ascii_digit());
+                        if has_number { Fault::Unusual } else { Fault::Other(error) }
+                    })?;
+                    set_once(&mut self.zone, Zone::Named(zone))
+                }
             };
         }
-        if let Some(month) = position_in(&MONTH_NAMES, word) {
-            return set_once(&mut self.month_by_name, month + 1);
-        }
-        match word {
-            "t" if self.date_parts() == 3
-                && rest.starts_with(|next: char| next.is_ascii_digit()) =>
+        match keyword {
+            Some(Keyword::Month(_))
+                if matches!(self.numbers[..], [(_, 1 | 2), _]) && !self.is_former =>
+            {
+                Err(Fault::Unusual)
+            }
+            Some(Keyword::Month(month)) => set_once(&mut self.month_by_name, month),
+            Some(Keyword::BeforeTime)
+                if self.date_parts() == 3
+                    && rest.starts_with(|next: char| next.is_ascii_digit()) =>
             {
                 Ok(())
             }
-            "at" | "on" => Ok(()),
-            "am" | "pm" => set_once(&mut self.afternoon, word == "pm"),
-            "ad" | "bc" => set_once(&mut self.before_christ, word == "bc"),
-            "yesterday" | "today" | "tomorrow" if self.date_parts() == 0 => {
-                let ahead = i64::from(word == "tomorrow") - i64::from(word == "yesterday");
+            Some(Keyword::Noise) => Ok(()),
+            Some(Keyword::Weekday) if self.is_former => Ok(()),
+            Some(Keyword::Weekday) => set_once(&mut self.weekday, ()),
+            Some(Keyword::Afternoon(is_so)) => set_once(&mut self.afternoon, is_so),
+            Some(Keyword::BeforeChrist(is_so)) => set_once(&mut self.before_christ, is_so),
+            Some(Keyword::DaysAhead(ahead)) if self.date_parts() == 0 => {
                 let day = Civil::of_timestamp(context.zone.to_local(context.now) + ahead * DAY);
                 self.numbers = vec![(day.year, 4), (day.month, 2), (day.day, 2)];
                 Ok(())
             }
-            "j" | "jd" | "julian" | "y" | "m" | "d" | "h" | "mm" | "s" | "allballs" | "dst"
-            | "sept" | "tues" | "weds" | "thur" | "thurs" | "epoch" | "now" | "infinity" => {
-                Err(Fault::Unusual)
-            }
-            _ if position_in(&WEEKDAY_NAMES, word).is_some() => Ok(()),
-            _ => match TimeZone::find(word) {
+            Some(Keyword::DaysAhead(_)) => Err(Fault::Syntax),
+            Some(Keyword::BeforeTime | Keyword::Rare) => Err(Fault::Unusual),
+            None => match TimeZone::find(word) {
                 Ok(zone) => set_once(&mut self.zone, Zone::Named(zone)),
                 Err(error)
                     if error.state == SqlState::FEATURE_NOT_SUPPORTED && self.date_parts() > 0 =>
@@ -359,6 +416,14 @@ impl Fields {
                 Err(_) => Err(Fault::Syntax),
             },
         }
+    }
+
+    /// A word that goes on names a zone only after the month and the day, and if no sign follows another.
+    fn may_name_zone(&self, compound: &str) -> bool {
+        let lacks_only_year =
+            self.month_by_name.is_some() && matches!(self.numbers[..], [(1..=31, 1 | 2)]);
+        (self.date_parts() >= 3 || lacks_only_year)
+            && !["-+", "++", ":+"].iter().any(|it| compound.contains(it))
     }
 
     fn read_offset(&mut self, rest: &mut &str) -> Result<(), Fault> {

@@ -60,3 +60,10 @@ select uuid('00000000-0000-0000-0000-000000000001'::varchar), int4(1.6), int8('1
 select code('')
 select receipt(1)
 create view casts as select text(id), int8(id) from receipt; select * from casts order by 1
+refused: grant execute on function gen_random_uuid() to public
+refused: comment on function md5(text) is 'a digest'
+drop function if exists md5(date)
+create type stage as enum ('new', 'held')
+create table staged (stage stage check (stage::text in ('new', 'held')))
+insert into staged values ('held')
+refused: alter type stage rename value 'held' to 'paused'

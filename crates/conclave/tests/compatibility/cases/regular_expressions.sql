@@ -27,3 +27,8 @@ refused: select 'ab' ~ 'a(?=b)'
 refused: select 'é' ~ '\w'
 refused: select 'é' ~* 'É'
 refused: select 'a' ~ '(?x) a'
+select length(regexp_replace('a' || chr(57344) || chr(55295) || chr(1), '[^\t\n\r\u0020-\uD7FF\uE000-\uFFFD]', '', 'g'))
+select chr(57344) ~ '[^\uD7FF\uE000]', chr(57344) ~ '[^\uD7FF]', chr(55295) ~ '[^\uE000]', 'g' ~* '[A-f]', 'x' ~* '[^X-b]'
+select '-' ~ '[a-z0-9-_]'
+refused: create view dashed as select '-' ~ '[a-z0-9-_]'
+refused: alter table payee add check (iban ~* '[A-f]')

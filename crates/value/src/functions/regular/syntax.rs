@@ -4,7 +4,8 @@
 
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, Look, Repetition};
 
-use crate::{Result, SqlError, SqlState};
+use super::former;
+use crate::{Reading, Result, SqlError, SqlState};
 
 const DEPTH_MAX: usize = 64;
 const COUNT_MAX: u32 = 255;
@@ -19,9 +20,14 @@ pub(super) struct Options {
     is_literal: bool,
     /// Otherwise no group captures anything.
     pub keeps_groups: bool,
+    reading: Reading,
 }
 
 impl Options {
+    pub fn of(reading: Reading) -> Self {
+        Self { reading, ..Self::default() }
+    }
+
     /// Returns whether the letter is an option.
     pub fn set(&mut self, letter: char) -> Result<bool> {
         match letter {
@@ -177,7 +183,10 @@ struct Parser<'p> {
     alphabet: Alphabet,
 }
 
-pub(super) fn parse(pattern: &str, options: Options) -> Result<Parsed> {
+pub(super) fn parse(pattern: &str, mut options: Options) -> Result<Parsed> {
+    if options.reading == Reading::Of0_5 && !former::is_of_0_5(pattern) {
+        options.reading = Reading::Of0_6;
+    }
     let mut parser = Parser { rest: pattern, options, group_count: 0, alphabet: Alphabet::Any };
     parser.leading_options()?;
     let tree = if parser.options.is_literal {
@@ -415,31 +424,51 @@ impl Parser<'_> {
         if self.options.ignores_case && !high.is_ascii() {
             return Err(refusal("ignoring the case of a character beyond ASCII"));
         }
-        let letters = self.options.ignores_case.then_some(low..=high).into_iter().flatten();
-        let cases = letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]);
-        Ok(set_of(cases.map(|it| (it, it)).chain([(low, high)])))
+        Ok(set_of([(low, high)]))
+    }
+
+    /// With the other case of each letter, if case is ignored.
+    fn in_any_case(&self, mut set: ClassUnicode) -> ClassUnicode {
+        if self.options.ignores_case && self.options.reading == Reading::Of0_5 {
+            former::add_cases_as_0_5(&mut set);
+        } else if self.options.ignores_case {
+            let letters = set.iter().flat_map(|it| it.start().max('A')..=it.end().min('z'));
+            let cases = letters.flat_map(|it| [it.to_ascii_lowercase(), it.to_ascii_uppercase()]);
+            set.union(&set_of(Vec::from_iter(cases.map(|it| (it, it)))));
+        }
+        set
     }
 
     fn character(&self, it: char) -> Result<Hir> {
-        self.range(it, it).map(|it| Hir::class(Class::Unicode(it)))
+        self.range(it, it).map(|it| Hir::class(Class::Unicode(self.in_any_case(it))))
     }
 
     fn all_but(&self, mut set: ClassUnicode) -> Hir {
         set.union(&set_of(self.options.stops_at_lines.then_some(('\n', '\n'))));
-        set.negate();
-        Hir::class(Class::Unicode(set))
+        let mut others = set.clone();
+        others.negate();
+        // `negate` turns the gap of the surrogates, between two ranges, into the two characters around it.
+        if self.options.reading != Reading::Of0_6 {
+            others.difference(&set);
+        }
+        Hir::class(Class::Unicode(others))
     }
 
     fn brackets(&mut self) -> Result<Hir> {
         let (is_negated, mut ranges, mut is_first) = (self.eat("^"), Vec::new(), true);
         let at_dash = |rest: &str| rest.starts_with('-') && !rest.starts_with("-]");
         let bad_range = || invalid("invalid character range");
+        let mut follows_range = false;
         while is_first || !self.eat("]") {
-            if !std::mem::take(&mut is_first) && at_dash(self.rest) {
+            // Release 0.5 took a dash after a range for itself.
+            let is_astray = !std::mem::take(&mut is_first) && at_dash(self.rest);
+            if is_astray && !(follows_range && self.options.reading != Reading::Current) {
                 return Err(bad_range());
             }
+            follows_range = false;
             let set = match self.member()? {
                 Escape::Character(low) if at_dash(self.rest) && self.eat("-") => {
+                    follows_range = true;
                     match self.member()? {
                         Escape::Character(high) if low <= high => self.range(low, high)?,
                         _ => return Err(bad_range()),
@@ -451,7 +480,7 @@ impl Parser<'_> {
             };
             ranges.extend_from_slice(set.ranges());
         }
-        let set = ClassUnicode::new(ranges);
+        let set = self.in_any_case(ClassUnicode::new(ranges));
         Ok(if is_negated { self.all_but(set) } else { Hir::class(Class::Unicode(set)) })
     }
 
