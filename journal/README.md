@@ -1164,3 +1164,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)
 - [The ten held-back ledgers](checks/held-back-ledgers.md)
+- [1330. What a switch proves](decisions/1330-what-a-switch-proves.md)
+- [1331. A stream that confirms nothing](decisions/1331-a-stream-that-confirms-nothing.md)
+- [The import said "Switched" of sides that differed](bugs/import-switched-without-proof.md)
+- [The import held up its source](bugs/import-as-a-synchronous-standby.md)
+- [The import's check omitted differences](bugs/import-check-and-way-back.md)
+- [Changed tests of 0.7.0: the import](checks/changed-tests-0.7.0-import.md)
+- [One value cost the whole import](bugs/import-begins-again.md)

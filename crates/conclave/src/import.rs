@@ -18,5 +18,6 @@ pub fn run(directory: &Directory, options: Options) -> Result<()> {
         config.instances.iter().map(|it| host(it.sql.to_string())).collect::<Result<_>>()?;
     let authority = config.tls.then(|| directory.authority_path());
     let (user, database) = (config.user, config.database);
-    conclave_import::run(options, source, Address { hosts, user, password, database, authority })
+    let target = Address { hosts, user, password, database, authority };
+    conclave_import::run(options, source, target, config.id.to_string())
 }

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::BEGIN_ANEW;
 use crate::catalog::Table;
 use crate::client::{Answer, Client, Row};
 use crate::pgoutput::{Tuple, Value};
+use crate::{BEGIN_ANEW, WHY_ROWS_DIFFER};
 
 #[derive(Default)]
 struct Effect {
@@ -34,6 +34,13 @@ impl<'a> Batch<'a> {
 
     pub fn rows(&self) -> usize {
         self.effects.len()
+    }
+
+    /// The keys of the rows that come, with about the size of those rows.
+    pub fn added(&self) -> impl Iterator<Item = (&Row, usize)> {
+        let bytes = |rows: &[Row]| rows.iter().flatten().flatten().map(String::len).sum();
+        let effects = self.effects.iter().filter(|(_, it)| !it.added.is_empty());
+        effects.map(move |(key, it)| (key, bytes(&it.added)))
     }
 
     pub fn truncate(&mut self) {
@@ -105,45 +112,26 @@ impl<'a> Batch<'a> {
             let equal = |(&column, n): (&usize, _)| format!("{} = ${n}", columns[column].quoted);
             return Vec::from_iter(key.iter().zip(1..).map(equal)).join(" AND ");
         }
-        // As they are printed, since some types have no equality, that of others overlooks a
-        // difference, and a cast to text drops the blanks at the end of a `bpchar`.
         let values = columns.iter().zip(1..).map(|(it, n)| format!("${n}::text::{}", it.type_name));
         let values = Vec::from_iter(values).join(", ");
-        let same = format!("ROW({})::text = ROW({values})::text", self.table.column_list());
-        format!("ctid = (SELECT ctid FROM {name} WHERE {same} LIMIT 1)")
+        let same = format!("{} = ROW({values})::text", self.table.printed_row());
+        format!("ctid = (SELECT t.ctid FROM {name} t WHERE {same} LIMIT 1)")
     }
 
     fn delete_all(&self, target: &mut Client, keys: &[&Row]) -> Result<Answer> {
-        let Table { name, columns, key, .. } = self.table;
+        let Table { name, key, .. } = self.table;
         if key.is_empty() {
             return target
                 .execute_each(&format!("DELETE FROM {name} WHERE {}", self.condition()), keys);
         }
-        let list = |item: &dyn Fn(usize) -> String, separator| {
-            Vec::from_iter((0..key.len()).map(item)).join(separator)
-        };
-        let equal = |n: usize| {
-            format!("t.{} = k.c{n}::{}", columns[key[n]].quoted, columns[key[n]].type_name)
-        };
-        let delete = format!(
-            "DELETE FROM {name} t USING unnest({}) k ({}) WHERE {}",
-            list(&|n| format!("${}::text[]", n + 1), ", "),
-            list(&|n| format!("c{n}"), ", "),
-            list(&equal, " AND ")
-        );
-        let array = |n: usize| {
-            let values = keys.iter().flat_map(|key| &key[n]);
-            let values =
-                values.map(|it| format!("\"{}\"", it.replace('\\', r"\\").replace('"', "\\\"")));
-            Some(format!("{{{}}}", Vec::from_iter(values).join(",")))
-        };
-        target.execute_each(&delete, &[&(0..key.len()).map(array).collect()])
+        let Keys { rows, condition, parameters } = Keys::new(self.table, keys);
+        let delete = format!("DELETE FROM {name} t USING {rows} WHERE {condition}");
+        target.execute_each(&delete, &[&parameters])
     }
 
     fn lacks(&self) -> String {
         format!(
-            "the source has changed a row of {} that this cluster lacks. Something else may have \
-             written here; {BEGIN_ANEW}",
+            "the source has changed a row of {} that this cluster lacks. {WHY_ROWS_DIFFER}; {BEGIN_ANEW}",
             self.table.name
         )
     }
@@ -169,6 +157,41 @@ impl<'a> Batch<'a> {
             target.end_copy()?;
         }
         Ok(())
+    }
+}
+
+/// The parts of a statement that finds the rows of many keys.
+pub struct Keys {
+    /// The keys, as `k`.
+    pub rows: String,
+    /// Joins them to the table, as `t`.
+    pub condition: String,
+    pub parameters: Row,
+}
+
+impl Keys {
+    pub fn new(table: &Table, keys: &[&Row]) -> Self {
+        let Table { columns, key, .. } = table;
+        let count = if key.is_empty() { columns.len() } else { key.len() };
+        let list = |item: &dyn Fn(usize) -> String, separator| {
+            Vec::from_iter((0..count).map(item)).join(separator)
+        };
+        let column = |n: usize| &columns[key.get(n).copied().unwrap_or(n)];
+        let value = |n| format!("k.c{n}::{}", column(n).type_name);
+        let condition = if key.is_empty() {
+            format!("{} = ROW({})::text", table.printed_row(), list(&value, ", "))
+        } else {
+            list(&|n| format!("t.{} = {}", column(n).quoted, value(n)), " AND ")
+        };
+        let (arrays, names) =
+            (list(&|n| format!("${}::text[]", n + 1), ", "), list(&|n| format!("c{n}"), ", "));
+        let quote = |it: &str| format!("\"{}\"", it.replace('\\', r"\\").replace('"', "\\\""));
+        let array = |n: usize| {
+            let values = keys.iter().map(|key| key[n].as_deref().map_or("NULL".into(), quote));
+            Some(format!("{{{}}}", Vec::from_iter(values).join(",")))
+        };
+        let rows = format!("unnest({arrays}) k ({names})");
+        Self { rows, condition, parameters: (0..count).map(array).collect() }
     }
 }
 

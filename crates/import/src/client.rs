@@ -61,8 +61,12 @@ impl Failure {
     pub fn is_transient(error: &anyhow::Error) -> bool {
         const CODES: [&str; 9] =
             ["080", "25P03", "40", "57P0", "53300", "55006", "55P03", "57014", "72000"];
-        let failure = error.downcast_ref::<Self>();
-        failure.is_some_and(|it| CODES.iter().any(|code| it.code.starts_with(code)))
+        CODES.iter().any(|code| Self::code_of(error).starts_with(code))
+    }
+
+    /// Empty for any other error.
+    pub fn code_of(error: &anyhow::Error) -> &str {
+        error.downcast_ref::<Self>().map_or("", |it| &it.code)
     }
 
     fn of(mut fields: ErrorFields) -> Result<Self> {
@@ -113,8 +117,8 @@ impl Client {
     }
 
     pub fn connect_for_replication(address: &Address) -> Result<Self> {
-        // The stream is not read while a batch is applied, however long that takes.
-        Self::connect_with(address, &[("replication", "database"), ("wal_sender_timeout", "0")])
+        // A source that is stopping waits so long for a command that does not read.
+        Self::connect_with(address, &[("replication", "database"), ("wal_sender_timeout", "20s")])
     }
 
     fn connect_with(address: &Address, parameters: &[(&str, &str)]) -> Result<Self> {
@@ -223,7 +227,7 @@ impl Client {
             {
                 // A refusal is an answer too.
                 if let Err(error) = Self::connect(address)
-                    && error.downcast_ref::<Failure>().is_some_and(|it| it.code == BROKEN)
+                    && Failure::code_of(&error) == BROKEN
                 {
                     return Err(error);
                 }
@@ -378,6 +382,13 @@ impl Client {
     pub fn end_copy(&mut self) -> Result<Answer> {
         frontend::copy_done(&mut self.output);
         self.finish(|_| Ok(()))
+    }
+
+    /// Ends the session in order, so that the server logs no error, and gives it a moment to let go.
+    pub fn close(mut self) {
+        frontend::terminate(&mut self.output);
+        self.set_patience(TICK);
+        drop(self.wait(|it| it.poll().map(|_| None::<()>)));
     }
 
     /// The next message of a stream of replication, or none if it does not come soon.

@@ -1,6 +1,6 @@
 //! Compares every row of both sides, as of one position, while the source goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::catalog::Table;
 use crate::client::Client;
 use crate::snapshot::Snapshot;
-use crate::{BEGIN_ANEW, Import, Retries, say};
+use crate::{BEGIN_ANEW, Import, Retries, WHY_ROWS_DIFFER, computed, say};
 
 /// Of rows in any order.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -44,13 +44,27 @@ impl Digest {
     }
 }
 
-/// The cluster must have just the transactions that `snapshot` shows.
-pub fn run(import: &Import, mut snapshot: Snapshot, tables: &[&Table]) -> Result<()> {
+/// The cluster must have just the transactions that `snapshot` shows. This gives the tables that
+/// could not be compared, since they were written anew meanwhile.
+pub fn run(
+    import: &Import,
+    source: &mut Client,
+    mut snapshot: Snapshot,
+    tables: &[&Table],
+) -> Result<BTreeSet<u32>> {
     let (lsn, ranges) = (snapshot.lsn, snapshot.ranges(tables, import.options.range << 20)?);
     let (digests, read) = (Mutex::new(BTreeMap::<_, [Digest; 2]>::new()), AtomicU64::new(0));
+    let rewritten = Mutex::new(BTreeSet::new());
     let work = |reader: &mut Client, task: usize| {
         let (table, side, digest) = match task.checked_sub(tables.len()).map(|it| &ranges[it]) {
-            Some(range) => (range.table, 0, Digest::of(reader, &range.copy_out("*"), &read)?),
+            Some(range) => {
+                let copy = range.copy_out("*");
+                let Some(digest) = range.read(reader, |it| Digest::of(it, &copy, &read))? else {
+                    rewritten.lock().insert(range.table.oid);
+                    return Ok(());
+                };
+                (range.table, 0, digest)
+            }
             None => {
                 let copy = format!("COPY (SELECT * FROM {}) TO STDOUT", tables[task].name);
                 let digest = || {
@@ -67,19 +81,31 @@ pub fn run(import: &Import, mut snapshot: Snapshot, tables: &[&Table]) -> Result
         Ok(())
     };
     let report = || eprintln!("Comparing: {} rows read from both sides.", read.load(Relaxed));
-    snapshot.share(tables.len() + ranges.len(), work, report)?;
-    let digests = digests.into_inner();
+    snapshot.share(source, tables.len() + ranges.len(), work, report)?;
+    let (mut digests, rewritten) = (digests.into_inner(), rewritten.into_inner());
+    let (skipped, tables): (Vec<&Table>, Vec<_>) =
+        tables.iter().partition(|it| rewritten.contains(&it.oid));
+    for table in skipped {
+        eprintln!("{} was written anew, and is compared next.", table.name);
+        digests.remove(&table.name);
+    }
     let differing = digests.iter().filter(|(_, [there, here])| there != here);
     let differing = Vec::from_iter(differing.map(|(name, [there, here])| {
         format!("{name} ({} rows there, {} here)", there.rows, here.rows)
     }));
+    let is_computed =
+        |it: &&Table| it.has_generated && digests[&it.name][0] != digests[&it.name][1];
+    let or = if tables.iter().any(is_computed) {
+        format!(" Or {}.", computed::CAUSE)
+    } else {
+        String::new()
+    };
     ensure!(
         differing.is_empty(),
-        "the rows differ in {}. Something else may have written to this cluster. The source is as \
-         it was; {BEGIN_ANEW}",
+        "the rows differ in {}. {WHY_ROWS_DIFFER}.{or} The source is as it was; {BEGIN_ANEW}",
         differing.join(", ")
     );
     let rows: u64 = digests.values().map(|it| it[0].rows).sum();
     say(format_args!("Compared at {lsn}: all {rows} rows of {} tables are equal.", tables.len()));
-    Ok(())
+    Ok(rewritten)
 }

@@ -1,10 +1,13 @@
 //! The source's schema, as `pg_dump` writes it, cut into its objects.
 
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Address;
+use crate::client::Failure;
 
 const HEADING: &str = "--\n-- Name: ";
 
@@ -19,9 +22,11 @@ pub struct Object {
     pub validation: Option<String>,
 }
 
-pub fn read(source: &Address) -> Result<Vec<Object>> {
+/// It waits for each table's lock for `patience`.
+pub fn read(source: &Address, patience: Duration) -> Result<Vec<Object>> {
     let mut command = Command::new("pg_dump");
-    command.args(["--schema-only", "--no-password", "--encoding=UTF8", "--lock-wait-timeout=60s"]);
+    command.args(["--schema-only", "--no-password", "--encoding=UTF8"]);
+    command.arg(format!("--lock-wait-timeout={}", patience.as_millis()));
     command.args(["--no-publications", "--no-subscriptions", "--no-tablespaces"]);
     command.args(["--no-table-access-method", "--exclude-schema=conclave_import_*"]);
     // Those of the environment may well be for the other side.
@@ -29,9 +34,27 @@ pub fn read(source: &Address) -> Result<Vec<Object>> {
         command.env_remove(name);
     }
     command.envs(source.variables()).env("PGOPTIONS", "-c standard_conforming_strings=on");
-    let output = command.output().context("cannot run pg_dump; install release 15 or later")?;
+    let output = command
+        .output()
+        .context("cannot run pg_dump; install release 15, or the source's if that is later")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(objects(&String::from_utf8(output.stdout)?))
+}
+
+/// The source's schema as it is now. It has been read before, so a failure is worth another try.
+pub fn lines(source: &Address, patience: Duration) -> Result<String> {
+    let objects =
+        read(source, patience).map_err(|error| Failure::transient(format!("{error:#}")))?;
+    Ok(lines_of(&objects))
+}
+
+/// In the form of `catalog::lines`.
+pub fn lines_of(objects: &[Object]) -> String {
+    let line = |Object { title, sql, validation, .. }: &Object| {
+        let hash = xxh3_128(format!("{sql}{}", validation.is_some()).as_bytes());
+        format!("{hash:032x}the {}\n", title.replace(['\n', '\r'], " "))
+    };
+    objects.iter().map(line).collect()
 }
 
 fn objects(dump: &str) -> Vec<Object> {
@@ -51,10 +74,17 @@ fn objects(dump: &str) -> Vec<Object> {
             validation = Some(format!("{} VALIDATE{name}", &sql[..added]));
             sql.insert_str(skeleton.find(';')?, " NOT VALID");
         }
-        // It matters only to the source's stream, and Conclave's feed cannot have it.
-        let identity = skeleton.find(" REPLICA IDENTITY USING INDEX ");
-        if let Some(end) = identity.and_then(|at| skeleton[..at].rfind(';')) {
-            sql.truncate(end + 1);
+        // Conclave's feed cannot have it, and the way back must bring that index's columns.
+        if let Some(at) = skeleton.find(" REPLICA IDENTITY USING INDEX ") {
+            let end = at + skeleton[at..].find(';')?;
+            sql.replace_range(at..end, " REPLICA IDENTITY FULL");
+        }
+        // So a dump says that everyone may create in `public`, as before release 15.
+        const REVOKE: &str = "REVOKE USAGE ON SCHEMA public FROM PUBLIC;";
+        if skeleton.starts_with(REVOKE)
+            && skeleton.contains("GRANT ALL ON SCHEMA public TO PUBLIC;")
+        {
+            sql.replace_range(..REVOKE.len(), "");
         }
         const LATE: [&str; 4] = [
             "CREATE TRIGGER ",
@@ -63,7 +93,9 @@ fn objects(dump: &str) -> Vec<Object> {
             "COMMENT ON CONSTRAINT ",
         ];
         let is_late = key.is_some() || is_unchecked || LATE.iter().any(|it| sql.starts_with(it));
-        let is_fence = sql.starts_with("CREATE TRIGGER conclave_import_");
+        const FENCE: [&str; 2] =
+            ["CREATE TRIGGER conclave_import_", "CREATE EVENT TRIGGER conclave_import_"];
+        let is_fence = FENCE.iter().any(|it| sql.starts_with(it));
         (!is_fence).then_some(Object { title, sql, is_late, validation })
     };
     starts.windows(2).filter_map(object).collect()

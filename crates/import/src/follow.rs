@@ -8,19 +8,65 @@ use conclave_runtime::Bug;
 
 use crate::batch::Batch;
 use crate::catalog::{self, Table};
-use crate::client::Client;
+use crate::client::{Client, Failure};
 use crate::pgoutput::{self, Event, Tuple, Value};
 use crate::state::{Lsn, Position};
-use crate::{Attempt, BEGIN_ANEW, REPORT_PERIOD, planted, source};
+use crate::{Attempt, BEGIN_ANEW, REPORT_PERIOD, copy, planted, source};
 
 /// A batch stays far below the limits of a transaction, so one of the source's may take several.
 const BATCH_ROWS: usize = 2000;
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_PERIOD: Duration = Duration::from_millis(200);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
+/// A stream is closed after this, at least, so that its slot can be advanced. See `pgoutput::status`.
+const STREAM_LIFE: Duration = Duration::from_secs(15);
+
+struct Stream {
+    client: Client,
+    /// How far the source has said that it has sent.
+    read: Lsn,
+    ends_at: Instant,
+}
+
+impl Stream {
+    /// From the position that is committed.
+    fn open(attempt: &mut Attempt) -> Result<Self> {
+        let (name, lsn) = (attempt.state.name.clone(), attempt.state.position.lsn);
+        source::free_slot(&mut attempt.source, &name)?;
+        require_slot(attempt)?;
+        let start = Instant::now();
+        source::advance_slot(&mut attempt.source, &name, lsn)?;
+        // Both that and the new stream read the WAL again from the start of the oldest open transaction.
+        let ends_at = Instant::now() + STREAM_LIFE.max(20 * start.elapsed());
+        let mut client = source::connect_for_replication(&attempt.import.source, &name)?;
+        let [process] = client.row("SELECT pg_backend_pid()")?;
+        client.begin_copy(&format!(
+            "START_REPLICATION SLOT {name} LOGICAL {lsn} (proto_version '1', publication_names '{name}')"
+        ))?;
+        // Again, now that nobody else can move it.
+        let elsewhere = Failure::transient("the stream is not from the server that was checked");
+        ensure!(require_slot(attempt)? == process, elsewhere);
+        client.set_poll_period(POLL_PERIOD)?;
+        Ok(Self { client, read: lsn, ends_at })
+    }
+
+    fn answer(&mut self) -> Result<()> {
+        self.client.send_data(&pgoutput::status(self.read))
+    }
+
+    fn poll(&mut self) -> Result<Option<Event>> {
+        let event = self.client.poll_data()?.map(|it| pgoutput::parse(&it)).transpose()?;
+        match event {
+            Some(Event::Keepalive(lsn)) => self.read = lsn,
+            Some(_) => {}
+            None => self.answer()?,
+        }
+        Ok(event)
+    }
+}
 
 pub struct Follower<'a> {
-    stream: Client,
+    stream: Option<Stream>,
     tables: &'a [Table],
     /// For each table that has been described, where its columns are in a tuple.
     layouts: BTreeMap<u32, (&'a Table, Vec<usize>)>,
@@ -35,31 +81,19 @@ pub struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    pub fn open(attempt: &mut Attempt, tables: &'a [Table]) -> Result<Self> {
-        let (name, position) = (&attempt.state.name, attempt.state.position);
-        source::free_slot(&mut attempt.source, name)?;
-        require_slot(attempt)?;
-        let mut stream = Client::connect_for_replication(&attempt.import.source)?;
-        stream.begin_copy(&format!(
-            "START_REPLICATION SLOT {0} LOGICAL {1} (proto_version '1', publication_names '{0}')",
-            attempt.state.name, position.lsn
-        ))?;
-        // Again, now that nobody else can move it.
-        require_slot(attempt)?;
-        stream.set_poll_period(POLL_PERIOD)?;
+    pub fn new(tables: &'a [Table], position: Position) -> Self {
         let (layouts, batches, now) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
-        let (open, changes, stored_at, reported_at) = (None, 0, now, now);
-        Ok(Self {
-            stream,
-            tables,
-            layouts,
-            batches,
-            position,
-            open,
-            changes,
-            stored_at,
-            reported_at,
-        })
+        let (stream, open, changes, stored_at, reported_at) = (None, None, 0, now, now);
+        Self { stream, tables, layouts, batches, position, open, changes, stored_at, reported_at }
+    }
+
+    /// Closes the stream until it is next needed, since the source gives up on one that is not read.
+    pub fn rest(&mut self) {
+        assert!(self.batches.is_empty(), "all that was read has been committed");
+        self.open = None;
+        if let Some(stream) = self.stream.take() {
+            stream.client.close();
+        }
     }
 
     /// Applies just the transactions that committed before `end`, unless `deadline` comes first.
@@ -70,9 +104,17 @@ impl<'a> Follower<'a> {
         deadline: Option<Instant>,
     ) -> Result<bool> {
         while self.open.map_or(self.position.lsn, |it| it.0) < end {
-            match self.stream.poll_data()? {
-                Some(data) => self.take(attempt, pgoutput::parse(&data)?)?,
-                None => self.stream.send_data(&pgoutput::status(attempt.state.position.lsn))?,
+            let is_old = self.stream.as_ref().is_some_and(|it| Instant::now() > it.ends_at);
+            if is_old && deadline.is_none() && self.open.is_none() {
+                self.store(attempt)?;
+                self.rest();
+            }
+            let stream = match &mut self.stream {
+                Some(stream) => stream,
+                none => none.insert(Stream::open(attempt)?),
+            };
+            if let Some(event) = stream.poll()? {
+                self.take(attempt, event)?;
             }
             let (rows, bytes) = (self.batches.values())
                 .fold((0, 0), |(rows, bytes), it| (rows + it.rows(), bytes + it.bytes));
@@ -186,30 +228,40 @@ impl<'a> Follower<'a> {
     }
 
     fn store(&mut self, attempt: &mut Attempt) -> Result<()> {
-        let Attempt { state, target, .. } = attempt;
+        let Attempt { import, state, target, progress, .. } = attempt;
+        let mut comparison = progress.comparison.as_mut().filter(|_| import.options.switch);
         if self.position != state.position {
             state.begin_at(target, self.position)?;
             for (oid, batch) in std::mem::take(&mut self.batches) {
-                let name = &self.layouts[&oid].0.name;
-                batch.apply(target).with_context(|| format!("cannot change {name}"))?;
+                let table = self.layouts[&oid].0;
+                if let Some(comparison) = comparison.as_mut().filter(|it| !it.tables.contains(&oid))
+                {
+                    comparison.unverified.add(table, &batch);
+                }
+                batch
+                    .apply(target)
+                    .map_err(|it| copy::forget_if_refused(target, state, table, it))?;
             }
             target.query("COMMIT")?;
             state.position = self.position;
-            self.stream.send_data(&pgoutput::status(state.position.lsn))?;
         }
+        if comparison.is_some_and(|it| it.unverified.is_due()) {
+            attempt.verify_computed(self.tables)?;
+        }
+        self.stream.iter_mut().try_for_each(Stream::answer)?;
         self.stored_at = Instant::now();
         Ok(())
     }
 }
 
 /// PostgreSQL would begin at the slot's position, in silence, if that were later than ours.
-fn require_slot(attempt: &mut Attempt) -> Result<()> {
+/// It gives the process that reads the slot.
+fn require_slot(attempt: &mut Attempt) -> Result<String> {
     let (name, lsn) = (&attempt.state.name, attempt.state.position.lsn);
-    let slot = attempt.source.texts(&format!(
-        "SELECT confirmed_flush_lsn <= '{lsn}' AND wal_status <> 'lost'
-            AND pg_current_wal_insert_lsn() >= '{lsn}'
-        FROM pg_replication_slots WHERE slot_name = '{name}'"
+    let mut slot = attempt.source.texts(&format!(
+        "SELECT active_pid FROM pg_replication_slots WHERE slot_name = '{name}'
+        AND confirmed_flush_lsn <= '{lsn}' AND wal_status <> 'lost' AND pg_current_wal_insert_lsn() >= '{lsn}'"
     ))?;
-    ensure!(slot == [["t"]], "the slot {name} no longer has the changes from {lsn}; {BEGIN_ANEW}");
-    Ok(())
+    let lost = || format!("the slot {name} no longer has the changes from {lsn}; {BEGIN_ANEW}");
+    slot.pop().map(|[it]| it).with_context(lost)
 }

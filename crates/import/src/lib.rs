@@ -4,34 +4,44 @@
 //! # Invariants
 //!
 //! - Rows are committed together with the position or the note that says so (`state`), and the
-//!   source is told only of positions that are committed.
+//!   slot is advanced only to positions that are committed.
+//! - The stream never reports a position as flushed, so it cannot count as a synchronous standby.
 //! - After any failure a new attempt *claims* the state before it reads it. Every commit is guarded
 //!   by its attempt's number, so one of unknown outcome, or of another command, has landed by then
 //!   or never will.
 //! - A table gets just the transactions that its own snapshot does not show.
 //! - Triggers and foreign keys do not exist until the switch, so nothing acts twice.
 //! - The switch commits only after a comparison, and after all that the fenced source has committed.
+//!   All that the check has refused or relied on is looked at again behind the fence (`switch`).
 //!   The fence is opened only by the holder of the source's lock, who knows that it has not.
 //!   The source is told of the switch before the user is, so a cluster that has gone back cannot open it.
+//! - "Switched" and "Done" are said only of a source whose fence has not been touched since (`outcome`).
 //! - A user's name gets into SQL only as the source has quoted it, and a value only as data.
 
 #![allow(clippy::disallowed_methods, reason = "it needs a real PostgreSQL, so is never simulated")]
 
+mod abandon;
 mod address;
 mod batch;
 mod catalog;
 mod check;
 mod client;
 mod compare;
+mod computed;
 mod copy;
 mod dump;
+mod fence;
 mod follow;
+mod outcome;
 mod pgoutput;
+mod sequences;
+mod settings;
 mod snapshot;
 mod source;
 mod state;
 mod switch;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
@@ -39,12 +49,20 @@ use anyhow::{Context, Result, bail, ensure};
 use conclave_runtime::Bug;
 
 pub use address::Address;
+use catalog::Table;
 use client::{Client, Failure};
+use computed::Unverified;
 use follow::Follower;
-use snapshot::Snapshot;
-use state::{Lsn, State};
+use snapshot::{Slot, Snapshot};
+use state::{Lsn, Note, State};
+use switch::Switch;
 
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
+/// How long `pg_dump` waits for a table, while the writers run.
+const DUMP_PATIENCE: Duration = Duration::from_secs(60);
+/// Past this, the keys of the rows that have yet to be verified give way to a new comparison.
+const MOST_UNVERIFIED_BYTES: usize = 256 << 20;
+const WHY_ROWS_DIFFER: &str = "Something else may have written to this cluster, or an ALTER TABLE may have converted the values in the source";
 const BEGIN_ANEW: &str = "run this with --abandon, and begin again in an empty cluster";
 
 #[derive(clap::Args)]
@@ -75,8 +93,27 @@ struct Import {
     options: Options,
     source: Address,
     target: Address,
+    /// The cluster's identifier.
+    cluster: String,
     /// Tells this run of the command from others.
     owner: String,
+}
+
+/// What this command has done, over all its attempts.
+#[derive(Default)]
+struct Progress {
+    comparison: Option<Comparison>,
+    /// It has said "Switched".
+    is_announced: bool,
+}
+
+/// It has found both sides equal, but for what it lists.
+struct Comparison {
+    /// It holds only while `catalog::versions` gives these.
+    versions: String,
+    /// The tables that it has yet to read.
+    tables: BTreeSet<u32>,
+    unverified: Unverified,
 }
 
 /// Lasts from a claim to a failure.
@@ -86,23 +123,32 @@ struct Attempt<'a> {
     source: Client,
     target: Client,
     state: State,
+    progress: &'a mut Progress,
 }
 
 /// Without `--switch`, `--check` or `--abandon` this returns only if it fails.
-pub fn run(options: Options, mut source: Address, target: Address) -> Result<()> {
+pub fn run(options: Options, mut source: Address, target: Address, cluster: String) -> Result<()> {
     if source.password.is_empty() {
         source.password = std::env::var("CONCLAVE_IMPORT_PASSWORD").unwrap_or_default();
     }
-    let import = Import { options, source, target, owner: state::random_name() };
-    Client::connect(&import.source).context("the source cannot be reached; check --from")?;
+    let import = Import { options, source, target, cluster, owner: state::random_name() };
+    let mut source =
+        Client::connect(&import.source).context("the source cannot be reached; check --from")?;
+    if import.options.abandon {
+        let known = Client::connect(&import.target).and_then(|mut it| state::source(&mut it));
+        if let Err(cause) = known.and_then(|it| it.context("this cluster has no import")) {
+            return abandon::without_cluster(&import, &mut source, cause);
+        }
+    }
+    source.close();
     let mut retries = Retries::default();
     retries.run(|| import.begin())?;
     if import.options.check {
         say("Nothing is refused.");
         return Ok(());
     }
-    let mut compared = None;
-    retries.run(|| import.attempt(&mut compared))
+    let mut progress = Progress::default();
+    retries.run(|| import.attempt(&mut progress))
 }
 
 impl Import {
@@ -118,20 +164,27 @@ impl Import {
             require_same_source(&mut source, &mut target)?;
         } else {
             ensure!(!self.options.abandon, "this cluster has no import");
+            check::require_tested_release(&mut source)?;
             let identity = source::identity(&mut source)?;
             let (fingerprint, objects) =
-                (catalog::fingerprint(&mut source)?, dump::read(&self.source)?);
-            check::run(&mut source, &mut target, &objects)?;
+                (catalog::fingerprint(&mut source)?, dump::read(&self.source, DUMP_PATIENCE)?);
+            let differences = check::run(&mut source, &mut target, &objects)?;
             if self.options.check {
                 return Ok(());
             }
-            state::create(&mut target, &identity, &fingerprint, &objects)?;
+            let notes = [
+                (Note::Fingerprint, fingerprint),
+                (Note::Dump, dump::lines_of(&objects)),
+                (Note::Settings, settings::for_writing(&mut source, &mut target)?),
+            ];
+            let notes =
+                notes.into_iter().chain(differences.into_iter().map(|it| (Note::Listed, it)));
+            state::create(&mut target, &identity, notes.collect(), &objects)?;
         }
         state::take_over(&mut target, &self.owner)
     }
 
-    /// `compared` has the catalog's versions at which this command has found both sides equal.
-    fn attempt(&self, compared: &mut Option<String>) -> Result<()> {
+    fn attempt(&self, progress: &mut Progress) -> Result<()> {
         let mut target = Client::connect(&self.target)?;
         // The first claim keeps a command that was replaced from taking the lock, and the second
         // shows that it was not replaced before it had.
@@ -140,30 +193,24 @@ impl Import {
         require_same_source(&mut source, &mut target)?;
         source::lock(&mut source, &name)?;
         let state = State::claim(&mut target, &self.owner)?;
-        match state.phase.as_str() {
-            "moving" | "abandoned" => source::require_unsealed(&mut source, &name)?,
-            "switched" => source::seal_fence(&mut source, &name)?,
-            _ => {}
+        if let "moving" | "abandoned" = state.phase.as_str() {
+            fence::require_unsealed(&mut source, &name)?;
         }
-        let mut attempt = Attempt { import: self, source, target, state };
-        match (attempt.state.phase.as_str(), self.options.abandon) {
-            ("moving" | "abandoned", true) => return attempt.abandon(),
-            ("moving", false) => attempt.move_in(compared).inspect_err(|error| {
+        let mut attempt = Attempt { import: self, source, target, state, progress };
+        let switch = match (attempt.state.phase.as_str(), self.options.abandon) {
+            ("moving" | "abandoned", true) => return abandon::run(&mut attempt),
+            ("moving", false) => Some(attempt.move_in().inspect_err(|error| {
                 if !Failure::is_transient(error) {
                     eprintln!(
                         "The source keeps its WAL until this import is finished or abandoned."
                     );
                 }
-            })?,
+            })?),
             ("abandoned", false) => bail!("this import was abandoned; {BEGIN_ANEW}"),
             (_, true) => bail!("the database has moved already, so that cannot be abandoned"),
-            (_, false) => say("Switched already. Send the writers to Conclave now."),
-        }
-        if attempt.state.phase == "switched" {
-            switch::finish(&mut attempt)?;
-        }
-        say(format_args!("Done. The source refuses writes until DROP SCHEMA {name} CASCADE."));
-        Ok(())
+            (_, false) => None,
+        };
+        outcome::conclude(&mut attempt, switch)
     }
 }
 
@@ -174,41 +221,71 @@ fn require_same_source(source: &mut Client, target: &mut Client) -> Result<()> {
 }
 
 impl Attempt<'_> {
-    fn move_in(&mut self, compared: &mut Option<String>) -> Result<()> {
-        source::open_fence(&mut self.source, &self.state.name)?;
+    fn move_in(&mut self) -> Result<Switch> {
+        fence::open(&mut self.source, &self.state.name, &self.import.cluster)?;
+        let is_ours = !state::notes(&mut self.target, Note::Dump)?.is_empty();
+        ensure!(is_ours, "an earlier release has begun this import; {BEGIN_ANEW}");
         let tables = catalog::tables(&mut self.source)?;
         catalog::require_unchanged(&mut self.source, &self.state.fingerprint)?;
-        copy::run(self, &tables)?;
-        let mut follower = Follower::open(self, &tables)?;
-        let versions = catalog::versions(&mut self.source)?;
-        if compared.as_ref() != Some(&versions) {
-            // The snapshot holds back the source's vacuum, so it is not taken long before its use.
-            while follower.catch_up(self)? > 30 * switch::SHORT_LAG {}
-            let tables = Vec::from_iter(&tables);
-            let snapshot = Snapshot::take(self.import, None, &tables)?;
-            follower.reach(self, snapshot.lsn, None)?;
-            let outcome = compare::run(self.import, snapshot, &tables);
-            // They may differ only because the schema has changed, or another command has gone on.
+        catalog::require_same(&self.state.dump, &dump::lines(&self.import.source, DUMP_PATIENCE)?)?;
+        let copied = copy::run(self, &tables);
+        if !copied.as_ref().is_err_and(Failure::is_transient) {
+            // That would be the cause of a failure.
             catalog::require_unchanged(&mut self.source, &self.state.fingerprint)?;
-            self.state.set_phase(&mut self.target, "moving")?;
-            outcome?;
-            *compared = Some(versions.clone());
         }
+        copied?;
+        let mut follower = Follower::new(&tables, self.state.position);
+        let versions = catalog::versions(&mut self.source)?;
+        source::require_published(&mut self.source, &self.state.name)?;
+        if self.progress.comparison.as_ref().is_none_or(|it| it.versions != versions) {
+            let (tables, unverified) =
+                (tables.iter().map(|it| it.oid).collect(), Unverified::default());
+            self.progress.comparison = Some(Comparison { versions, tables, unverified });
+        }
+        while !self.compare(&mut follower, &tables)? {}
         if !self.import.options.switch {
             say("Following. Run this with --switch to finish the move.");
             follower.reach(self, Lsn(u64::MAX), None)?;
         }
-        switch::run(self, &mut follower, &tables, &versions)
+        switch::run(self, &mut follower, &tables)
     }
 
-    fn abandon(&mut self) -> Result<()> {
-        self.state.set_phase(&mut self.target, "abandoned")?;
-        source::open_fence(&mut self.source, &self.state.name)?;
-        source::stop_publishing(&mut self.source, &self.state.name)?;
-        source::remove_fence(&mut self.source, &self.state.name)?;
-        self.target.query("DROP SCHEMA conclave_import CASCADE")?;
-        say("Abandoned. The source is as it was. The tables here are incomplete: drop them.");
-        Ok(())
+    /// Compares the tables that have yet to be, and says whether there were none.
+    fn compare(&mut self, follower: &mut Follower, tables: &[Table]) -> Result<bool> {
+        let due = &self.comparison().tables;
+        let tables = Vec::from_iter(tables.iter().filter(|it| due.contains(&it.oid)));
+        if tables.is_empty() {
+            return Ok(true);
+        }
+        // The snapshot holds back the source's vacuum, so it is not taken long before its use.
+        while follower.catch_up(self)? > 30 * switch::SHORT_LAG {}
+        follower.rest();
+        let snapshot = Snapshot::take(self.import, &self.state.name, Slot::Temporary)?;
+        follower.reach(self, snapshot.lsn, None)?;
+        follower.rest();
+        let outcome = compare::run(self.import, &mut self.source, snapshot, &tables);
+        // They may differ only because the schema has changed, or another command has gone on.
+        catalog::require_unchanged(&mut self.source, &self.state.fingerprint)?;
+        self.state.set_phase(&mut self.target, "moving")?;
+        self.comparison().tables = outcome?;
+        Ok(false)
+    }
+
+    fn comparison(&mut self) -> &mut Comparison {
+        self.progress.comparison.as_mut().expect("one begins before any change is followed")
+    }
+
+    /// Names the tables with computed rows that are not yet known to be equal.
+    fn verify_computed<'t>(&mut self, tables: &'t [Table]) -> Result<Vec<&'t str>> {
+        let Some(Comparison { unverified, .. }) = &mut self.progress.comparison else {
+            unreachable!("one begins before any change is followed")
+        };
+        let names = unverified.verify(&mut self.source, &mut self.target, tables)?;
+        if unverified.bytes() > MOST_UNVERIFIED_BYTES {
+            self.progress.comparison = None;
+            bail!(Failure::transient("too many generated values have come since the comparison"));
+        }
+        Ok(names)
     }
 }
 

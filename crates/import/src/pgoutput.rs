@@ -67,10 +67,11 @@ pub fn parse(mut data: &[u8]) -> Result<Event> {
     })
 }
 
-/// Lets the source forget what is before `stored`, and asks how far it has sent.
-pub fn status(stored: Lsn) -> Vec<u8> {
-    let lsn = stored.0.to_be_bytes();
-    [b"r".as_slice(), &lsn, &lsn, &lsn, &[0; 8], &[1]].concat()
+/// Says how far the stream has been read, which a source that is stopping waits to hear, and asks
+/// how far it has sent. Nothing is ever reported as flushed: only then does PostgreSQL leave a
+/// stream out of its synchronous standbys, whatever `synchronous_standby_names` is or becomes.
+pub fn status(read: Lsn) -> Vec<u8> {
+    [b"r".as_slice(), &read.0.to_be_bytes(), &[0; 24], &[1]].concat()
 }
 
 fn take<'a>(data: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {

@@ -3,22 +3,31 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use crate::catalog::Table;
-use crate::client::{Client, Failure, literal};
+use crate::client::{Client, literal};
 use crate::state::{Lsn, random_name};
-use crate::{Import, REPORT_PERIOD};
+use crate::{Import, REPORT_PERIOD, source};
 
 /// A range is a transaction, and is what a failure of the cluster costs: 1 GiB at most.
 const MOST_BLOCKS: u64 = 1 << 17;
 /// A `COPY` into a table that is nearly empty keeps all others out, so a short one goes first.
 const SEED_BLOCKS: u64 = 64;
 
+/// The new slot whose snapshot is taken.
+pub enum Slot {
+    /// The import's own.
+    Kept,
+    Temporary,
+}
+
 pub struct Snapshot {
     /// It shows just the transactions that committed before this.
     pub lsn: Lsn,
     readers: Vec<Client>,
+    /// The import's.
+    name: String,
 }
 
 /// Some blocks of a table.
@@ -31,6 +40,24 @@ pub struct Range<'a> {
 }
 
 impl Range<'_> {
+    /// Runs `read`, and has the table's lock only meanwhile. It gives none if the table has been written
+    /// anew, since no snapshot shows the rows from before a `TRUNCATE`.
+    pub fn read<T>(
+        &self,
+        reader: &mut Client,
+        read: impl FnOnce(&mut Client) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let Table { name, oid, .. } = self.table;
+        let [is_same] = reader.row(&format!(
+            "SAVEPOINT s; LOCK {name} IN ACCESS SHARE MODE;
+            SELECT relfilenode = pg_relation_filenode({}) FROM pg_class WHERE oid = {oid}",
+            literal(name)
+        ))?;
+        let value = (is_same == "t").then(|| read(reader)).transpose()?;
+        reader.query("ROLLBACK TO s; RELEASE s")?;
+        Ok(value)
+    }
+
     pub fn copy_out(&self, columns: &str) -> String {
         format!(
             "COPY (SELECT {columns} FROM {} WHERE {}) TO STDOUT",
@@ -40,32 +67,27 @@ impl Range<'_> {
 }
 
 impl Snapshot {
-    /// That of a new slot: of `slot`, or else of one that goes at once.
-    pub fn take(import: &Import, slot: Option<&str>, tables: &[&Table]) -> Result<Self> {
+    /// `name` is the import's.
+    pub fn take(import: &Import, name: &str, slot: Slot) -> Result<Self> {
         eprintln!("Taking a snapshot, once the source's open transactions have ended.");
-        let slot = slot.map_or_else(|| format!("{} TEMPORARY", random_name()), str::to_owned);
-        let mut exporter = Client::connect_for_replication(&import.source)?;
+        let slot = match slot {
+            Slot::Kept => name.to_owned(),
+            Slot::Temporary => format!("{} TEMPORARY", random_name()),
+        };
+        let mut exporter = source::connect_for_replication(&import.source, name)?;
         let create = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput EXPORT_SNAPSHOT");
-        let [_, lsn, name, _] = exporter.row(&create)?;
+        let [_, lsn, snapshot, _] = exporter.row(&create)?;
         let mut readers = Vec::new();
         for _ in 0..import.options.jobs {
-            let mut reader = Client::connect(&import.source)?;
+            let mut reader = source::connect(&import.source, name)?;
             reader.query(&format!(
                 "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {};
                 SET lock_timeout = '5s'; SET max_parallel_workers_per_gather = 0",
-                literal(&name)
+                literal(&snapshot)
             ))?;
-            for Table { name, oid, .. } in tables {
-                // No snapshot shows the rows from before a TRUNCATE.
-                let [is_same] = reader.row(&format!(
-                    "LOCK {name} IN ACCESS SHARE MODE;
-                    SELECT relfilenode = pg_relation_filenode(oid) FROM pg_class WHERE oid = {oid}"
-                ))?;
-                ensure!(is_same == "t", Failure::transient(format!("{name} was written anew")));
-            }
             readers.push(reader);
         }
-        Ok(Self { lsn: Lsn::parse(&lsn)?, readers })
+        Ok(Self { lsn: Lsn::parse(&lsn)?, readers, name: name.into() })
     }
 
     /// The seeds, and then the large tables first, each in a range for every reader unless those would be under `least` bytes.
@@ -97,9 +119,11 @@ impl Snapshot {
         Ok(ranges)
     }
 
-    /// Does tasks `0..count`, begun in order, each with some reader, until one fails. Meanwhile it calls `report`.
+    /// Does tasks `0..count`, begun in order, each with some reader, until one fails. Meanwhile it calls `report`,
+    /// and ends any reader that keeps the source's own work waiting.
     pub fn share(
         mut self,
+        source: &mut Client,
         count: usize,
         work: impl Fn(&mut Client, usize) -> Result<()> + Sync,
         report: impl Fn(),
@@ -125,7 +149,10 @@ impl Snapshot {
             loop {
                 match outcomes.recv_timeout(REPORT_PERIOD) {
                     Ok(next) => outcome = outcome.and(next),
-                    Err(RecvTimeoutError::Timeout) => report(),
+                    Err(RecvTimeoutError::Timeout) => {
+                        report();
+                        outcome = outcome.and(source::give_way(source, &self.name));
+                    }
                     Err(RecvTimeoutError::Disconnected) => return outcome,
                 }
                 has_failed.store(outcome.is_err(), Ordering::Relaxed);

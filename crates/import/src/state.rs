@@ -34,12 +34,40 @@ pub struct Position {
     pub part: (Lsn, u64),
 }
 
+/// The kinds of rows in `conclave_import.definitions`.
+#[derive(Clone, Copy, Debug)]
+pub enum Note {
+    /// The source's schema at the start, as its catalog has it, and as `pg_dump` writes it.
+    Fingerprint,
+    Dump,
+    /// See [`State::settings`].
+    Settings,
+    /// A difference that the user has been told of.
+    Listed,
+    /// A statement for the switch, and one for afterwards.
+    Late,
+    Validation,
+    /// The fence as the switch has closed it.
+    Proof,
+    /// The source's sequences, each time that they were carried over.
+    Sequences,
+}
+
+impl Note {
+    fn kind(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
 pub struct State {
     /// Of the slot, the publication, the schema and the triggers that the import has in the source.
     pub name: String,
     /// `moving`, `switched`, `done` or `abandoned`.
     pub phase: String,
     pub fingerprint: String,
+    pub dump: String,
+    /// The statements with which each transaction that writes rows begins.
+    pub settings: String,
     pub position: Position,
     /// The tables that are copied, with the positions of their snapshots.
     pub copied: BTreeMap<u32, Lsn>,
@@ -60,7 +88,12 @@ pub fn source(target: &mut Client) -> Result<Option<String>> {
 }
 
 /// Makes the schema, but for its late objects, and the state, in one transaction.
-pub fn create(target: &mut Client, source: &str, fingerprint: &str, all: &[Object]) -> Result<()> {
+pub fn create(
+    target: &mut Client,
+    source: &str,
+    mut notes: Vec<(Note, String)>,
+    all: &[Object],
+) -> Result<()> {
     target.query(
         "BEGIN; CREATE SCHEMA conclave_import;
         CREATE TABLE conclave_import.state (id int PRIMARY KEY, name text, source text, phase text,
@@ -70,19 +103,18 @@ pub fn create(target: &mut Client, source: &str, fingerprint: &str, all: &[Objec
         CREATE TABLE conclave_import.ranges (attempt bigint, id int, is_done boolean,
             PRIMARY KEY (attempt, id))",
     )?;
-    let mut definitions = vec![("fingerprint", fingerprint)];
     for object in all {
         if object.is_late {
-            definitions.push(("late", &object.sql));
+            notes.push((Note::Late, object.sql.clone()));
         } else {
             target.query(&object.sql).with_context(|| format!("cannot make {}", object.title))?;
         }
-        definitions.extend(object.validation.as_deref().map(|it| ("validation", it)));
+        notes.extend(object.validation.clone().map(|it| (Note::Validation, it)));
     }
-    let row = |(id, (kind, text)): (usize, (&str, &str))| {
-        vec![Some(id.to_string()), Some(kind.into()), Some(text.into())]
+    let row = |(id, (note, text)): (usize, (Note, String))| {
+        vec![Some(id.to_string()), Some(note.kind()), Some(text)]
     };
-    let rows = Vec::from_iter(definitions.into_iter().enumerate().map(row));
+    let rows = Vec::from_iter(notes.into_iter().enumerate().map(row));
     let insert = "INSERT INTO conclave_import.definitions VALUES ($1, $2, $3)";
     target.execute_each(insert, &Vec::from_iter(&rows))?;
     let (name, source) = (random_name(), literal(source));
@@ -93,11 +125,27 @@ pub fn create(target: &mut Client, source: &str, fingerprint: &str, all: &[Objec
     Ok(())
 }
 
-pub fn definitions(target: &mut Client, kind: &str) -> Result<Vec<String>> {
+/// The oldest first.
+pub fn notes(target: &mut Client, note: Note) -> Result<Vec<String>> {
+    let kind = note.kind();
     let query = format!(
         "SELECT definition FROM conclave_import.definitions WHERE kind = '{kind}' ORDER BY id"
     );
     Ok(target.texts::<1>(&query)?.into_flattened())
+}
+
+pub fn note(target: &mut Client, note: Note, text: &str) -> Result<()> {
+    let insert = "INSERT INTO conclave_import.definitions
+        SELECT max(id) + 1, $1::text, $2::text FROM conclave_import.definitions";
+    target.execute_each(insert, &[&vec![Some(note.kind()), Some(text.into())]]).map(drop)
+}
+
+pub fn note_lines(
+    target: &mut Client,
+    kind: Note,
+    lines: impl Iterator<Item = String>,
+) -> Result<()> {
+    note(target, kind, &Vec::from_iter(lines).join("\n"))
 }
 
 /// Makes this command the owner. The one that was ends at its next write.
@@ -123,7 +171,9 @@ impl State {
         Ok(Self {
             name,
             phase,
-            fingerprint: definitions(target, "fingerprint")?.concat(),
+            fingerprint: notes(target, Note::Fingerprint)?.concat(),
+            dump: notes(target, Note::Dump)?.concat(),
+            settings: notes(target, Note::Settings)?.concat(),
             position: Position { lsn: Lsn::parse(&lsn)?, part },
             copied: copied.collect::<Result<_>>()?,
             attempt: attempt.parse()?,
@@ -137,8 +187,10 @@ impl State {
 
     /// Begins a transaction that makes these assignments, and that a later claim keeps from committing.
     pub fn begin(&self, target: &mut Client, assignments: &str) -> Result<()> {
-        let guard = self.is_current();
-        let update = format!("BEGIN; UPDATE conclave_import.state SET {assignments} WHERE {guard}");
+        let (guard, settings) = (self.is_current(), &self.settings);
+        let update = format!(
+            "BEGIN; UPDATE conclave_import.state SET {assignments} WHERE {guard}; {settings}"
+        );
         let is_current = target.query(&update)?.counts[1] == 1;
         ensure!(is_current, crate::client::Failure::transient("the import was claimed anew"));
         Ok(())

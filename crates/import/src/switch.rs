@@ -1,52 +1,62 @@
-//! Stops the source's writers, and makes the cluster ready for them.
+//! Stops the source's writers, checks all again behind the fence, and makes the cluster ready for them.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use conclave_runtime::Bug;
 
-use crate::catalog::{self, OWN, Table};
-use crate::client::{Client, Failure, PATIENCE, literal};
+use crate::catalog::{self, Table};
+use crate::client::{Client, Failure, PATIENCE};
 use crate::follow::Follower;
-use crate::state::State;
-use crate::{Attempt, planted, say, source, state};
+use crate::sequences::{self, Hold};
+use crate::state::{Note, State};
+use crate::{Attempt, BEGIN_ANEW, check, dump, fence, planted, source, state};
 
 /// The writers are stopped only once catching up takes less than this.
 pub const SHORT_LAG: Duration = Duration::from_secs(1);
 /// If the last changes have not been applied so long after, the writers go on, until another try.
-/// So they do if the cluster takes as long over any one request.
-const LONGEST_DRAIN: Duration = Duration::from_secs(4);
+/// So they do if either side takes as long over any one request.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 
-/// `versions` are the catalog's from before the comparison.
-pub fn run(
-    attempt: &mut Attempt,
-    follower: &mut Follower,
-    tables: &[Table],
-    versions: &str,
-) -> Result<()> {
+/// A switch that has just committed.
+pub struct Switch {
+    pub sequences: Hold,
+    /// When the writers were stopped.
+    pub start: Instant,
+}
+
+pub fn run(attempt: &mut Attempt, follower: &mut Follower, tables: &[Table]) -> Result<Switch> {
     let name = attempt.state.name.clone();
-    let late = state::definitions(&mut attempt.target, "late")?;
-    source::build_fence(&mut attempt.source, &name, tables)?;
-    while follower.catch_up(attempt)? > SHORT_LAG {}
+    let late = state::notes(&mut attempt.target, Note::Late)?;
+    fence::build(&mut attempt.source, &name, tables)?;
+    let mut second = source::connect(&attempt.import.source, &name)?;
+    second.set_patience(LONGEST_DRAIN);
+    // No writer is stopped for what can be seen beforehand.
+    check::again(&mut second, &mut attempt.target, &name)?;
+    loop {
+        let start = Instant::now();
+        follower.catch_up(attempt)?;
+        attempt.verify_computed(tables)?;
+        if start.elapsed() <= SHORT_LAG {
+            break;
+        }
+    }
     let start = Instant::now();
     attempt.target.set_patience(LONGEST_DRAIN);
-    let mut outcome = prepare(attempt, follower, tables, versions, &late);
+    let mut outcome = prepare(attempt, second, follower, tables, &late);
     if outcome.is_ok() {
-        outcome = commit(attempt).context("the source's writers stay stopped meanwhile")?;
+        let committed = commit(attempt).context("the source's writers stay stopped meanwhile")?;
+        outcome = committed.and(outcome);
     }
-    if let Err(error) = outcome {
+    let sequences = outcome.context("the switch was not made").inspect_err(|_| {
         // If this fails too, the next attempt does it.
-        if let Err(error) = source::open_fence(&mut attempt.source, &name) {
+        if let Err(error) = fence::open(&mut attempt.source, &name, &attempt.import.cluster) {
             eprintln!("The source's writers may be stopped until this command goes on: {error:#}");
         }
-        return Err(error.context("the switch was not made"));
-    }
+    })?;
     attempt.target.set_patience(PATIENCE);
-    source::seal_fence(&mut attempt.source, &name).context("the switch has committed")?;
-    let seconds = start.elapsed().as_secs_f64();
-    say(format_args!("Switched in {seconds:.2} s. Send the writers to Conclave now."));
     attempt.state.phase = "switched".into();
-    Ok(())
+    Ok(Switch { sequences, start })
 }
 
 /// After the inner error the switch has not committed, and never will. After the outer it may have.
@@ -60,53 +70,45 @@ fn commit(attempt: &mut Attempt) -> Result<Result<()>> {
 /// Does all but commit.
 fn prepare(
     attempt: &mut Attempt,
+    mut second: Client,
     follower: &mut Follower,
     tables: &[Table],
-    versions: &str,
     late: &[String],
-) -> Result<()> {
-    let deadline = Instant::now() + LONGEST_DRAIN;
-    if !planted(Bug("ImportLeavesWriters")) {
-        source::close_fence(&mut attempt.source, &attempt.state.name, tables, deadline)?;
-    }
-    let end = source::mark(&mut attempt.source)?;
+) -> Result<Hold> {
+    let (deadline, name) = (Instant::now() + LONGEST_DRAIN, attempt.state.name.clone());
+    let proof = if planted(Bug("ImportLeavesWriters")) {
+        fence::proof(&mut attempt.source, &name)?
+    } else {
+        fence::close(&mut attempt.source, &name, tables, deadline)?
+    };
+    let address = attempt.import.source.clone();
+    let dump = std::thread::Builder::new().spawn(move || dump::lines(&address, LONGEST_DRAIN))?;
+    // This connection's commits wait for the standbys that the source's own do, so those have the fence.
+    let end =
+        source::mark(&mut second).context("a synchronous standby of the source may be away")?;
     let is_drained = follower.reach(attempt, end, Some(deadline))?;
     ensure!(is_drained, Failure::transient("the last changes took too long, so the writers go on"));
 
-    let Attempt { source, target, state, .. } = attempt;
-    catalog::require_unchanged(source, &state.fingerprint)?;
-    let altered = "a column or a publication was altered since the comparison";
-    ensure!(catalog::versions(source)? == versions, Failure::transient(altered));
-    let sequences =
-        source.texts(&format!("{OWN} SELECT oid::regclass FROM r WHERE relkind = 'S'"))?;
-    let read = |[name]: &[String; 1]| {
-        format!("SELECT {}, last_value, is_called FROM {name};", literal(name))
-    };
-    // Nothing undoes `setval`, so each statement looks for itself whether its attempt is current.
-    let set = |[name, value, is_called]: &[String; 3]| {
-        let ([name, value, is_called], guard) =
-            ([name, value, is_called].map(|it| literal(it)), state.is_current());
-        format!(
-            "SELECT setval({name}, {value}, {is_called}) FROM conclave_import.state WHERE {guard};"
-        )
-    };
-    for sequences in sequences.chunks(100) {
-        let values = source.texts(&String::from_iter(sequences.iter().map(read)))?;
-        target.query(&String::from_iter(values.iter().map(set)))?;
-    }
+    let differing = attempt.verify_computed(tables)?.join(", ");
+    ensure!(differing.is_empty(), "the rows differ in {differing}; {BEGIN_ANEW}");
+    let Attempt { source, target, state, progress, .. } = attempt;
+    check::again(&mut second, target, &name)?;
+    let mut hold = Hold::take(second, Instant::now() + LONGEST_DRAIN)?;
+    let readings = hold.read()?;
+    sequences::set(target, state, &readings)?;
     state.begin(target, "phase = 'switched'")?;
-    late.iter().try_for_each(|sql| target.query(sql).map(drop))
-}
+    state::note(target, Note::Proof, &proof)?;
+    state::note_lines(target, Note::Sequences, readings.iter().map(sequences::line))?;
+    late.iter().try_for_each(|sql| target.query(sql).map(drop))?;
 
-/// What is left once the cluster is in use. The fence stays closed.
-pub fn finish(attempt: &mut Attempt) -> Result<()> {
-    let Attempt { source, target, state, .. } = attempt;
-    source::stop_publishing(source, &state.name)?;
-    for sql in state::definitions(target, "validation")? {
-        target.query(&sql).context(
-            "the database has moved, but has old rows that break a foreign key. Mend them here, \
-             and run this again",
-        )?;
-    }
-    state.set_phase(target, "done")
+    let Ok(dump) = dump.join() else { bail!("the schema could not be read") };
+    catalog::require_same(&state.dump, &dump?)?;
+    catalog::require_unchanged(source, &state.fingerprint)?;
+    let is_compared =
+        progress.comparison.as_ref().map(|it| &it.versions) == Some(&catalog::versions(source)?);
+    let altered = "a column, a publication or a subscription was altered since the comparison";
+    ensure!(is_compared, Failure::transient(altered));
+    let passed = catalog::changes(&proof, &fence::proof(source, &name)?).join(", ");
+    ensure!(passed.is_empty(), Failure::transient(format!("this was changed meanwhile: {passed}")));
+    Ok(hold)
 }

@@ -1,5 +1,9 @@
 //! `conclave import`, from a real PostgreSQL. What it has moved is compared by psql, and not by itself.
 
+mod drawn;
+mod source;
+mod switches;
+
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -14,6 +18,12 @@ use crate::start_cluster;
 const SCHEMA: &str = include_str!("drivers/import_schema.sql");
 const CHANGES: &str = include_str!("drivers/import_changes.sql");
 const SMALL: &str = "CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1), (2);";
+/// A trigger, which an open writer in the cluster keeps the switch from making.
+const LATE: &str =
+    "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    CREATE TRIGGER late AFTER INSERT ON t EXECUTE FUNCTION f();";
+/// See [`Move::compare_and_wait`].
+const GATE: &str = "CREATE TABLE gate (id int PRIMARY KEY);";
 const FOLLOWING: &str = "Run this with --switch";
 
 struct Move {
@@ -49,6 +59,12 @@ fn psql(mut psql: Command, sql: &str) -> Result<String, String> {
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }
 
+fn try_at(url: &str, sql: &str) -> Result<String, String> {
+    let mut command = Command::new("psql");
+    command.args(["-d", url]);
+    psql(command, sql)
+}
+
 impl Move {
     fn new(tls: bool, schema: &str) -> Self {
         let this =
@@ -58,9 +74,7 @@ impl Move {
     }
 
     fn try_there(&self, sql: &str) -> Result<String, String> {
-        let mut command = Command::new("psql");
-        command.arg("-d").arg(self.oracle.url());
-        psql(command, sql)
+        try_at(&self.oracle.url(), sql)
     }
 
     fn there(&self, sql: &str) -> String {
@@ -115,6 +129,47 @@ impl Move {
 
     fn fails(&self, flags: &[&str], line: &str) -> String {
         self.await_end(&mut self.start(flags), 1, line)
+    }
+
+    /// The name of all that the import has in the source.
+    fn fence(&self) -> String {
+        self.there("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'conclave_import_%'")
+    }
+
+    fn abandon(&self) {
+        self.await_end(&mut self.start(&["--abandon"]), 0, "Abandoned");
+        let left =
+            "SELECT slot_name FROM pg_replication_slots UNION SELECT pubname FROM pg_publication
+            UNION SELECT nspname FROM pg_namespace WHERE nspname LIKE 'conclave%'";
+        assert_eq!(self.there(left), "");
+    }
+
+    /// Starts a switch, which waits after its comparison until the peer is dropped. That has a
+    /// writer's lock on a table without its fence, but no transaction ID for a snapshot to wait for.
+    fn compare_and_wait(&self) -> (Running, Peer) {
+        self.there("ALTER TABLE gate DISABLE TRIGGER USER");
+        let mut gate = self.oracle.connect();
+        assert!(!gate.query("BEGIN; LOCK gate IN ROW EXCLUSIVE MODE").is_error());
+        let mut switching = self.start(&["--switch"]);
+        self.await_line(&mut switching, "Compared at");
+        (switching, gate)
+    }
+
+    fn subscribe_back(&self) {
+        let manual = include_str!("../../../../docs/migrating.md");
+        self.here(manual.split("```").find_map(|it| it.strip_prefix("sql")).unwrap());
+        let [host, port, user, password, database] =
+            ["PGHOST", "PGPORT", "PGUSER", "PGPASSWORD", "PGDATABASE"]
+                .map(|name| variable(&self.cluster, name));
+        self.there(&format!(
+            "CREATE SUBSCRIPTION way_back CONNECTION 'host={host} port={port} user={user} password={password} dbname={database}'
+            PUBLICATION way_back WITH (copy_data = false)"
+        ));
+    }
+
+    fn await_back(&self) {
+        let is_back = || self.differing('r', "*").is_empty().then_some(());
+        self.cluster.await_until("the old database has the new changes", is_back);
     }
 
     fn await_here(&self, condition: &str) {
@@ -209,19 +264,10 @@ fn a_busy_database_moves_in_through_kills_and_can_move_back() {
     assert_eq!(it.there("SELECT count(*) FROM pg_replication_slots"), "0");
     assert_eq!(it.here("SELECT count(*) FROM pg_constraint WHERE NOT convalidated"), "0");
 
-    let manual = include_str!("../../../../docs/migrating.md");
-    it.here(manual.split("```").find_map(|it| it.strip_prefix("sql")).unwrap());
-    let [host, port, user, password, database] =
-        ["PGHOST", "PGPORT", "PGUSER", "PGPASSWORD", "PGDATABASE"]
-            .map(|name| variable(&it.cluster, name));
-    it.there(&format!(
-        "CREATE SUBSCRIPTION way_back CONNECTION 'host={host} port={port} user={user} password={password} dbname={database}'
-        PUBLICATION way_back WITH (copy_data = false)"
-    ));
+    it.subscribe_back();
     assert!(it.bench("run,verify").arg("--duration=1s").status().unwrap().success());
     it.here("TRUNCATE pgbench_history");
-    let is_back = || it.differing('r', "*").is_empty().then_some(());
-    it.cluster.await_until("the old database has the new payments", is_back);
+    it.await_back();
 }
 
 #[test]
@@ -292,10 +338,7 @@ fn a_changed_schema_or_a_moved_slot_stops_it() {
     let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots";
     it.cluster.await_until("the slot is free", || it.try_there(advance).ok());
     it.fails(&["--switch"], "no longer has the changes");
-    it.await_end(&mut it.start(&["--abandon"]), 0, "Abandoned");
-    let left = "SELECT slot_name FROM pg_replication_slots UNION SELECT pubname FROM pg_publication
-        UNION SELECT nspname FROM pg_namespace WHERE nspname LIKE 'conclave%'";
-    assert_eq!(it.there(left), "");
+    it.abandon();
     it.fails(&[], "the cluster has the table t");
     it.here("DROP TABLE t");
     drop(it.follow());
@@ -307,11 +350,7 @@ fn a_changed_schema_or_a_moved_slot_stops_it() {
 /// The command is killed while an open writer in the cluster holds up the making of a trigger.
 #[test]
 fn a_switch_that_does_not_commit_lets_the_writers_go_on() {
-    let it = Move::new(false, SMALL);
-    it.there(
-        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-        CREATE TRIGGER late AFTER INSERT ON t EXECUTE FUNCTION f()",
-    );
+    let it = Move::new(false, &format!("{SMALL} {LATE}"));
     drop(it.follow());
     let mut open = Peer::log_in(&it.cluster, 2);
     assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
@@ -329,11 +368,7 @@ fn a_switch_that_does_not_commit_lets_the_writers_go_on() {
 
 #[test]
 fn a_switch_that_the_cluster_holds_up_lets_the_writers_go_on() {
-    let it = Move::new(false, SMALL);
-    it.there(
-        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
-        CREATE TRIGGER late AFTER INSERT ON t EXECUTE FUNCTION f()",
-    );
+    let it = Move::new(false, &format!("{SMALL} {LATE}"));
     drop(it.follow());
     let mut open = Peer::log_in(&it.cluster, 2);
     assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
@@ -379,7 +414,7 @@ fn a_table_whose_triggers_are_disabled_during_the_switch_is_fenced_again() {
     );
     drop(it.follow());
     it.there(
-        "CREATE EVENT TRIGGER disable ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+        "CREATE EVENT TRIGGER conclave_import_test ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
         EXECUTE FUNCTION conclave_import_test.disable()",
     );
     it.switch();

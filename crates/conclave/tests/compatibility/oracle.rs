@@ -82,6 +82,12 @@ impl Oracle {
         self.launch(options);
     }
 
+    /// It stops cleanly, which must take under a minute.
+    pub fn restart(&self) {
+        assert!(self.run("pg_ctl", &["stop", "--mode=fast", "--timeout=60"]));
+        self.launch("");
+    }
+
     fn run(&self, name: &str, arguments: &[&str]) -> bool {
         let mut command = Command::new(program(name));
         command.args(arguments).current_dir(&self.directory).env_clear().env("PGDATA", "data");
