@@ -1154,6 +1154,8 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Cursors that lock starved until the upgrade was finalized](bugs/locking-cursors-starved-at-level-5.md)
 - [Indexes that PostgreSQL refuses, and two wrong codes](bugs/indexes-that-postgresql-refuses.md)
 - [1340. A stored text is read as by the release of the cluster's level](decisions/1340-the-reading-of-a-stored-text.md)
+- [1341. The listed differences that can change rows](decisions/1341-listed-differences-that-can-change-rows.md)
+- [An array's name, a table's name and a hint were wrong](bugs/three-wrong-names.md)
 - [1201. What `ACCESS SHARE` holds up](decisions/1201-what-access-share-holds-up.md)
 - [Four small differences and dangers](bugs/four-last-differences.md)
 - [Earlier releases' bugs, tried on 0.6.0](checks/old-bugs-0.6.0.md)

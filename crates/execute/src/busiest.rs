@@ -58,8 +58,13 @@ fn relation_name(table: &Table, path: Path) -> String {
 }
 
 /// Outside `public`, a catalog's key has a zero byte after its schema, which no client may be sent.
+/// A name that could pass for another's schema and name is quoted.
 fn dotted(key: &str) -> String {
-    key.replace('\0', ".")
+    let spell = |name: &str| match name.contains(['.', '"']) {
+        true => conclave_syntax::quote_identifier(name),
+        false => name.to_owned(),
+    };
+    Vec::from_iter(key.split('\0').map(spell)).join(".")
 }
 
 /// The key at which a scan began may have only some of its columns, or none.
@@ -69,4 +74,12 @@ fn describe(table: &Table, path: Path, mut key: &[u8]) -> Option<String> {
     let values: Vec<_> = columns.iter().map_while(decode).collect();
     let columns = Some(&columns[..values.len()]).filter(|columns| !columns.is_empty())?;
     Some(table.describe_key(columns, &values, &Context::default()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn two_tables_never_share_a_name() {
+        assert_eq!(["bank\0t", "bank.t", "T"].map(super::dotted), ["bank.t", "\"bank.t\"", "T"]);
+    }
 }

@@ -261,9 +261,8 @@ impl Definer<'_, '_> {
                     .objects_of_database()
                     .find(|object| object.grants().is_some_and(|grants| grants.mention(&role.name)))
                 {
-                    return Err(
-                        depended_on(&what, &format!("a privilege on {}", granted.title())).into()
-                    );
+                    let error = depended_on(&what, &format!("a privilege on {}", granted.title()));
+                    return Err(error.with_hint("Revoke its privileges first.").into());
                 }
                 self.access().dismiss_members_of(&role.name).await?;
                 for is_in_database in [false, true] {

@@ -70,6 +70,11 @@ fn storage(base: Type) -> &'static str {
     }
 }
 
+/// Like any name, it is cut to the greatest length.
+fn array_name(element: &str) -> String {
+    format!("_{}", &element[..element.floor_char_boundary(conclave_syntax::NAME_LENGTH_MAX - 1)])
+}
+
 fn category(base: Type) -> &'static str {
     match base {
         Type::Bool => "B",
@@ -339,7 +344,7 @@ impl Describer<'_> {
             let (is_array, category) = (base != element, category(base));
             let (input, oid) = if is_array { ARRAY_IN } else { ("-", 0) };
             put!(self, pg_type, oid: base.oid(), typnamespace: namespace, typowner: owner, typlen: i32::from(base.size()),
-                typname: if is_array { format!("_{name}") } else { name.to_owned() },
+                typname: if is_array { array_name(name) } else { name.to_owned() },
                 typtype: if "CEP".contains(category) { category.to_lowercase() } else { "b".to_owned() },
                 typcategory: category, typbyval: (1..=8).contains(&base.size()), typdelim: ",",
                 typrelid: if category == "C" { base.oid() - 1 } else { 0 },

@@ -145,8 +145,11 @@ impl SystemTable {
                 sources.has_built_in = true;
                 sources.is_everything |= has_arrays && is_prefix && name.is_empty();
                 let element = name.strip_prefix('_').filter(|_| has_arrays);
-                sources
-                    .add(element.into_iter().flat_map(|it| catalog.namesakes(it, false, |_| true)));
+                let may_be_cut =
+                    name.len() + char::MAX.len_utf8() > conclave_syntax::NAME_LENGTH_MAX;
+                sources.add(
+                    element.into_iter().flat_map(|it| catalog.namesakes(it, may_be_cut, |_| true)),
+                );
                 sources.add(catalog.namesakes(name, is_prefix, |it| accepts(&Value::text(it))));
             }
         }

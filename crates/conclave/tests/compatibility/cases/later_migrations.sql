@@ -67,3 +67,5 @@ create type stage as enum ('new', 'held')
 create table staged (stage stage check (stage::text in ('new', 'held')))
 insert into staged values ('held')
 refused: alter type stage rename value 'held' to 'paused'
+create type nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn as enum ('a')
+select typname from pg_type where typname = '_nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn'
