@@ -1173,3 +1173,5 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The import's check omitted differences](bugs/import-check-and-way-back.md)
 - [Changed tests of 0.7.0: the import](checks/changed-tests-0.7.0-import.md)
 - [One value cost the whole import](bugs/import-begins-again.md)
+- [1320. What is bound is authorized, by its type](decisions/1320-what-is-bound-is-authorized.md)
+- [1321. The weight of a definition](decisions/1321-the-weight-of-a-definition.md)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use conclave_locks::Listed;
-use conclave_plan::catalog::{Catalog, Rights};
+use conclave_plan::catalog::{Catalog, Oid, Rights};
 use conclave_plan::configuration::Configuration;
 use conclave_plan::memory::Charge;
 use conclave_plan::stop::Flow;
@@ -39,6 +39,14 @@ impl SessionView for Executor<'_> {
 
     fn administrator(&self) -> &str {
         &self.engine.settings().administrator
+    }
+
+    fn payer(&self) -> Option<Oid> {
+        self.engine.role()
+    }
+
+    fn pay(&self, charge: &mut Charge, bytes: usize) -> conclave_value::Result<()> {
+        charge.resize_for_role(bytes, self.engine)
     }
 
     fn is_in_recovery(&self) -> bool {
@@ -79,6 +87,7 @@ pub async fn read(
     table: &SystemTable,
     executor: &mut Executor<'_>,
     earlier: Option<&Catalog>,
+    charge: &mut Charge,
 ) -> Flow<Value> {
     let mut rows = Rows::of(table);
     match table.name {
@@ -87,7 +96,7 @@ pub async fn read(
         "pg_stat_statements_info" => Box::pin(list_evictions(executor, &mut rows)).await?,
         "pg_locks" => locks(executor, &mut rows).await?,
         "pg_replication_slots" => Box::pin(crate::feed::list_slots(executor, &mut rows)).await?,
-        _ => return table.read(executor, earlier),
+        _ => return table.read(executor, earlier, charge),
     }
     Ok(executor.work.sight(rows.into_value()))
 }

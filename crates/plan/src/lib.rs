@@ -12,6 +12,8 @@
 //!   and can be shared by all. Samples of tables may change how a plan finds its rows, but never which.
 //! - **15. A catalog never changes once it is shared.** A plan or a program is used only with a catalog that answers all
 //!   the lookups that made it with the very same objects ([`catalog::Basis`]).
+//! - **19. What is bound is authorized before it runs.** The binder is private, and gives other crates a plan, a program or an
+//!   [`bind::Unauthorized`]. Only a view lends rights (`bind::needs`), and none reach another session's temporary objects.
 //! - **10. Nothing is stored that lacks its column's type or range,** whatever the binder has let through
 //!   (`Table::encode_value`).
 //! - **11. A change of schema touches only what it means.** No oid is given twice, also through a bulk transaction,

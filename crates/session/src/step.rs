@@ -9,7 +9,7 @@ use conclave_execute::Engine;
 use conclave_execute::executor::Running;
 use conclave_execute::executor::{Interrupts, Portal};
 use conclave_execute::statement::Statement;
-use conclave_plan::bind::Binder;
+use conclave_plan::bind::bind_arguments;
 use conclave_plan::catalog::Catalog;
 use conclave_plan::memory::Reservation;
 use conclave_plan::plan::{Body, Expression, Plan};
@@ -535,10 +535,7 @@ impl Execute {
         }
         let mut expressions = Vec::new();
         if let Arguments::Expressions(exprs) = &self.arguments {
-            expressions = interrupts.run(|| {
-                let mut binder = Binder::new(catalog, Vec::new());
-                exprs.iter().map(|it| binder.value(it, None)).collect::<Result<_>>()
-            })??;
+            expressions = interrupts.run(|| bind_arguments(catalog, exprs))??;
         }
         self.payment = None;
         let read = || self.read_arguments(&plan.parameters, &expressions, around);

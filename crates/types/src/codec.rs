@@ -26,6 +26,31 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
         .expect("every type we encode has a known length");
 }
 
+/// The length of the encoding, unless that is over `limit`. It takes no memory, and stops at the limit.
+pub fn length_within<T: Serialize + ?Sized>(value: &T, limit: usize) -> Option<usize> {
+    postcard::serialize_with_flavor(value, Room(limit)).ok().map(|left| limit - left)
+}
+
+/// How many more bytes may come.
+struct Room(usize);
+
+impl postcard::ser_flavors::Flavor for Room {
+    type Output = usize;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.checked_sub(bytes.len()).ok_or(postcard::Error::SerializeBufferFull)?;
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.0)
+    }
+}
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {

@@ -74,6 +74,13 @@ pub fn take() -> usize {
     GAUGE.with(|gauge| (gauge.burnt.get() - gauge.taken.replace(gauge.burnt.get())) as usize)
 }
 
+/// The result of `work`, and how much it has burnt.
+pub fn measured<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let burnt = || GAUGE.with(|gauge| gauge.burnt.get());
+    let before = burnt();
+    (work(), (burnt() - before) as usize)
+}
+
 /// The result of `work`, unless it needs more than `limit`.
 #[inline]
 pub fn within<T>(limit: usize, work: impl FnOnce() -> T) -> Option<T> {

@@ -8,6 +8,7 @@ mod catalog;
 mod clients;
 mod conversations;
 mod databases;
+mod definitions;
 mod expressions;
 mod feed;
 mod hostile;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use conclave_plan::bind::Binder;
+use conclave_plan::bind::{Authorized, bind_defaults};
 use conclave_plan::catalog::{
     Catalog, Column, ForeignKey, Object, Path, Referrer, Table, age_of_value, encode_columns,
     has_null,
@@ -61,11 +61,8 @@ impl Event {
             Self::Leaves(values, None) => (values, key.on_delete),
         };
         let is_of_parent = matches!(self, Self::Leaves(..));
-        (action == ReferentialAction::NoAction).then(|| Duty {
-            oid: key.oid,
-            values: values.clone(),
-            is_of_parent,
-        })
+        (action == ReferentialAction::NoAction)
+            .then(|| Duty::new(key.oid, values.clone(), is_of_parent))
     }
 }
 
@@ -224,13 +221,11 @@ impl Changer<'_, '_> {
         let mut all = std::mem::take(&mut self.pending);
         while let Some(next) = all.next() {
             match next {
-                Next::Duty(duty) if self.defers_trigger(&duty) => {
-                    self.executor.work.attempt.deferred.add(duty)
-                }
+                Next::Duty(duty) if self.defers_trigger(&duty) => self.executor.defer(duty),
                 Next::Duty(duty) => self.pending.add(duty),
                 Next::Event(referrer, event) => {
                     match event.deferred(referrer.key(), &self.executor.work.attempt.deferred) {
-                        Some(duty) => self.executor.work.attempt.deferred.add(duty),
+                        Some(duty) => self.executor.defer(duty),
                         None => self.pending.events.push_back((referrer, event)),
                     }
                 }
@@ -253,13 +248,13 @@ impl Changer<'_, '_> {
         event: Event,
         is_disturbed: bool,
     ) -> Flow<()> {
-        let (key, deferred) = (referrer.key(), &mut self.executor.work.attempt.deferred);
+        let (key, deferred) = (referrer.key(), &self.executor.work.attempt.deferred);
         match event {
             Event::Ingested(unchecked) => {
                 Box::pin(self.check_ingested(referrer, unchecked, is_disturbed)).await?;
                 Box::pin(self.find_many_parents()).await?
             }
-            _ if let Some(duty) = event.deferred(key, deferred) => deferred.add(duty),
+            _ if let Some(duty) = event.deferred(key, deferred) => self.executor.defer(duty),
             // A trigger or a cascade may have taken the row away again.
             Event::Refers(values) if is_disturbed => {
                 Box::pin(self.verify_key(&referrer.child, key, &values)).await?
@@ -640,12 +635,11 @@ impl Changer<'_, '_> {
     }
 
     async fn defaults_of(&mut self, table: &Table, columns: &[usize]) -> Flow<Vec<Value>> {
-        let (defaults, (slot_count, _)) = {
-            let mut binder = Binder::new(self.executor.catalog(), Vec::new());
-            let defaults = columns.iter().map(|&column| binder.default_of(&table.columns[column]));
-            (defaults.collect::<Result<Vec<_>, _>>()?, binder.finish())
-        };
+        let columns = columns.iter().map(|&column| &table.columns[column]);
+        let Authorized { bound: defaults, slot_count, uses } =
+            bind_defaults(self.executor.catalog(), columns, 0)?.authorize(self.executor)?;
         let mut frame = Frame::new(&[], slot_count);
+        self.executor.enter(&uses, &mut frame)?;
         frame.reads_tables = true;
         self.executor.values(&defaults, &mut frame).await
     }

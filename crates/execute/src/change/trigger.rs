@@ -159,7 +159,7 @@ impl Changer<'_, '_> {
                 self.fire(trigger, values).await?;
                 continue;
             }
-            self.pending.move_to_end(Duty { oid: trigger.oid, values, is_of_parent: false });
+            self.pending.move_to_end(Duty::new(trigger.oid, values, false));
         }
         Ok(())
     }
@@ -234,7 +234,7 @@ impl Changer<'_, '_> {
         for trigger in triggers {
             let values = arguments(table, old, new)?;
             if self.is_wanted(trigger, &values).await? {
-                self.pending.add(Duty { oid: trigger.oid, values, is_of_parent: false });
+                self.pending.add(Duty::new(trigger.oid, values, false));
             }
         }
         Ok(())
@@ -273,7 +273,7 @@ impl Changer<'_, '_> {
         let Some(Object::Table(table)) = self.executor.catalog().owner_of(duty.oid).cloned() else {
             return Ok(());
         };
-        let deferred = &mut self.executor.work.attempt.deferred;
+        let deferred = &self.executor.work.attempt.deferred;
         let may_wait = |deferral| !is_last_chance && deferred.defers(duty.oid, deferral);
         if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == duty.oid) {
             if !may_wait(key.deferral) {
@@ -281,13 +281,16 @@ impl Changer<'_, '_> {
             }
         } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid) {
             if !may_wait(trigger.deferral) {
-                return self.fire(trigger, duty.values).await.map(drop);
+                let outer = self.executor.act_for(self.executor.principal_of(&duty));
+                let outcome = self.fire(trigger, duty.values).await;
+                self.executor.act_for(outer);
+                return outcome.map(drop);
             }
         } else {
             let message = format!("two objects have the identifier {}", duty.oid);
             return Err(error!(DATA_CORRUPTED, "{message}").into());
         }
-        deferred.add(duty);
+        self.executor.defer(duty);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::Binder;
+use conclave_plan::bind::{Authorized, bind_defaults, validate_default};
 use conclave_plan::catalog::*;
 use conclave_plan::stop::{Flow, Stop, fail};
 use conclave_syntax::ast;
@@ -14,7 +14,7 @@ use super::columns::no_constraint;
 use super::drop::depended_on;
 use super::meanings::Fate;
 use super::retype::Retype;
-use super::table::{append_constraint, bind_generated, validate_default};
+use super::table::{append_constraint, bind_generated};
 use crate::executor::Frame;
 use crate::large::bulk_transaction::Filler;
 
@@ -232,11 +232,9 @@ impl Definer<'_, '_> {
             return self.changer().rebuild(old, new, &[Path::Primary], None).await;
         }
         let column = new.columns.last_mut().expect("it was just added");
-        let (default, (slot_count, uses)) = {
-            let mut binder = Binder::new(self.catalog(), vec![conclave_value::Type::Void; width]);
-            (binder.default_of(column)?, binder.finish())
-        };
-        self.executor.authorize_all(&uses)?;
+        let Authorized { mut bound, slot_count, uses } =
+            bind_defaults(self.catalog(), [&*column], width)?.authorize(self.executor)?;
+        let default = bound.remove(0);
         // The definition is written back afterwards, so no routine may change the schema meanwhile.
         let mut frame = Frame::new(&[], slot_count);
         frame.reads_tables = true;

@@ -7,7 +7,7 @@ use conclave_plan::catalog::{Catalog, ColumnDefault, Object, Table, View};
 use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::TypeAction;
-use conclave_value::{Result, Shape, SqlError, SqlState, Type, UserType, Value};
+use conclave_value::{Result, Shape, SqlError, SqlState, Type, Value};
 
 use super::literals::relabel;
 use super::types::labeled;
@@ -31,7 +31,7 @@ impl TypeDefiner<'_, '_> {
                 };
                 self.executor.in_use.former_labels.push(labels[at].clone());
                 labels[at] = labeled(labels[at].number, to)?;
-                let new = UserType::new(old.oid(), name, Shape::Enum(labels)).intern();
+                let new = self.intern(old.oid(), name, Shape::Enum(labels))?;
                 return Box::pin(self.rename_label(new, [from, to])).await;
             }
             (TypeAction::RenameLabel { .. }, ..) => {
@@ -76,10 +76,8 @@ impl TypeDefiner<'_, '_> {
             }
         };
         require_no_values(self.executor.catalog(), name)?;
-        self.executor
-            .work
-            .put_object(Object::Type(UserType::new(old.oid(), name, shape).intern()))
-            .await
+        let new = self.intern(old.oid(), name, shape)?;
+        self.executor.work.put_object(Object::Type(new)).await
     }
 
     /// Stored rows and stored texts spell out their labels, so all that have the type are written anew.

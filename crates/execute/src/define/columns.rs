@@ -16,7 +16,8 @@ pub(super) fn no_constraint(table: &Table, name: &str) -> conclave_value::SqlErr
 
 impl Definer<'_, '_> {
     pub(super) fn column_type(&self, name: &str, declared: &TypeName) -> Flow<DeclaredType> {
-        let declared = self.catalog().declared(declared)?;
+        let declared =
+            self.executor.without_impostors(None, |it| it.declared(declared), |_| &[])??;
         let element = declared.base.element().unwrap_or(declared.base);
         let definition = element.user().and_then(|user| self.catalog().relation(&user.name).ok());
         if declared.base.is_pseudo() || element.oid() == Type::Record.oid() {

@@ -7,7 +7,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::{Likeness, TypeName};
 
 use super::Definer;
-use super::table::{formula, index_name};
+use super::table::{binder_for, formula, index_name};
 
 impl Definer<'_, '_> {
     pub(super) async fn append_likeness(&mut self, table: &mut Table, like: &Likeness) -> Flow<()> {
@@ -77,7 +77,8 @@ impl Definer<'_, '_> {
         table: &Table,
         is_condition: bool,
     ) -> Flow<Formula> {
-        Ok(formula(table, &formula_text(source, it)?, is_condition, &self.executor.work.context)?)
+        let (text, context) = (formula_text(source, it)?, &self.executor.work.context);
+        Ok(formula(&mut binder_for(table), table, &text, is_condition, context)?)
     }
 
     fn copy_indexes(&self, source: &Table, table: &mut Table) -> Flow<()> {

@@ -106,7 +106,7 @@ impl Definer<'_, '_> {
             }
             _ => self.executor.without_impostors(
                 None,
-                |it| names::resolve_names(it, statement),
+                |it| names::resolve_names(it, statement, self.executor.rights()),
                 |_| &[],
             )??,
         }
@@ -192,6 +192,7 @@ impl Definer<'_, '_> {
         // Its triggers may have changed the schema with rights of their own.
         if !matches!(statement, Statement::Truncate { .. }) {
             self.authorize_names(&before)?;
+            temporary::require_lasting_types(self.catalog(), &before)?;
             self.charge_for_changes(&before)?;
         }
         Ok(outcome)

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use conclave_plan::bind::{Trace, Use, trace_condition, trace_query};
-use conclave_plan::catalog::{Catalog, Routine, beside, spell_fully};
+use conclave_plan::catalog::{Catalog, Rights, Routine, beside, spell_fully};
 use conclave_plan::stop::fail;
 use conclave_syntax::Referent;
 use conclave_syntax::ast::*;
@@ -16,10 +16,23 @@ use conclave_value::Result;
 use super::drop::routines_meant;
 use super::literals::mark_references;
 
-struct Resolver<'c>(&'c Catalog);
+struct Resolver<'c> {
+    catalog: &'c Catalog,
+    /// Whether the statement may name the temporary objects of other sessions.
+    reaches_any_session: bool,
+}
 
-pub(super) fn resolve_names(catalog: &Catalog, statement: &mut Statement) -> Result<()> {
-    Resolver(catalog).statement(statement)
+/// An administrator may drop what is another session's. `VACUUM` and `ANALYZE` do nothing to it.
+pub(super) fn resolve_names(
+    catalog: &Catalog,
+    statement: &mut Statement,
+    rights: Rights,
+) -> Result<()> {
+    let reaches_any_session = match statement {
+        Statement::Drop(_) => !rights.are_limited(),
+        _ => matches!(statement, Statement::Vacuum(_) | Statement::Analyze(_)),
+    };
+    Resolver { catalog, reaches_any_session }.statement(statement)
 }
 
 pub enum TextKind<'t> {
@@ -31,7 +44,8 @@ pub enum TextKind<'t> {
 
 /// `text` as a definition would store it.
 pub fn resolve_text(catalog: &Catalog, text: &str, kind: TextKind) -> Result<String> {
-    let (resolver, source) = (Resolver(catalog), &mut Sourced { tree: (), text: text.to_owned() });
+    let resolver = Resolver { catalog, reaches_any_session: false };
+    let source = &mut Sourced { tree: (), text: text.to_owned() };
     match kind {
         TextKind::Query => resolver.text_by(source, false, |text| trace_query(catalog, text)),
         TextKind::Default => resolver.text(source),
@@ -43,24 +57,31 @@ pub fn resolve_text(catalog: &Catalog, text: &str, kind: TextKind) -> Result<Str
 }
 
 impl Resolver<'_> {
-    fn old(&self, name: &mut String) {
-        *name = self.0.resolve(name).into_owned();
+    fn old(&self, name: &mut String) -> Result<()> {
+        self.reachable(self.catalog.resolve(name).into_owned()).map(|key| *name = key)
+    }
+
+    fn reachable(&self, key: String) -> Result<String> {
+        if !self.reaches_any_session {
+            self.catalog.require_own(&key)?;
+        }
+        Ok(key)
     }
 
     fn place(&self, name: &mut String) -> Result<()> {
-        self.0.place(name).map(|key| *name = key)
+        self.catalog.place(name).map(|key| *name = key)
     }
 
     /// Enough for a check, an index or a generated column, which may call no user's function.
     fn formula<T>(&self, source: &mut Sourced<T>) -> Result<()> {
-        self.0.respell(&source.text, spell_fully).map(|text| source.text = text)
+        self.catalog.respell(&source.text, spell_fully).map(|text| source.text = text)
     }
 
     /// A default, which may name the table that it comes with.
     fn text<T>(&self, source: &mut Sourced<T>) -> Result<()> {
         const PREFIX: &str = "SELECT ";
         self.text_by(source, true, |text| {
-            let mut trace = trace_query(self.0, &format!("{PREFIX}{text}\n"))?;
+            let mut trace = trace_query(self.catalog, &format!("{PREFIX}{text}\n"))?;
             trace.literals.iter_mut().for_each(|it| it.position -= PREFIX.len() as u32);
             Ok(trace)
         })
@@ -75,7 +96,7 @@ impl Resolver<'_> {
     ) -> Result<()> {
         // What is wrong with it will be found when it is bound in its place.
         if let Ok(Trace { literals, .. }) = trace(&source.text) {
-            source.text = mark_references(self.0, &source.text, &literals, may_be_made)?;
+            source.text = mark_references(self.catalog, &source.text, &literals, may_be_made)?;
         }
         let references = conclave_syntax::references(&source.text)?;
         if references.iter().any(|(referent, name)| self.is_unclear_call(*referent, name)) {
@@ -92,8 +113,10 @@ impl Resolver<'_> {
         let meant = trace(text)?.meaning.uses;
         let means_it = |text: &str| trace(text).is_ok_and(|it| it.meaning.uses == meant);
         let homes = |name: &str| {
-            let mut forms = self.0.visible_routines(name);
-            forms.retain(|it| meant.contains(&Use::Routine(it.oid)) && !self.0.is_hidden(it, name));
+            let mut forms = self.catalog.visible_routines(name);
+            forms.retain(|it| {
+                meant.contains(&Use::Routine(it.oid)) && !self.catalog.is_hidden(it, name)
+            });
             let mut homes = Vec::from_iter(forms.into_iter().map(|it| spell_fully(&it.name)));
             homes.dedup();
             homes
@@ -102,7 +125,7 @@ impl Resolver<'_> {
             conclave_syntax::rewrite_at(text, |referent, name, position| {
                 match self.is_unclear_call(referent, name) {
                     true => home(name, position),
-                    false => self.0.respelt(referent, name, spell_fully),
+                    false => self.catalog.respelt(referent, name, spell_fully),
                 }
             })
         };
@@ -138,8 +161,8 @@ impl Resolver<'_> {
 
     /// Whether only a call's arguments tell which schema this name of a function means.
     fn is_unclear(&self, name: &str) -> bool {
-        let forms = self.0.visible_routines(name);
-        let home = |it: &Routine| (!self.0.is_hidden(it, name)).then(|| it.name.clone());
+        let forms = self.catalog.visible_routines(name);
+        let home = |it: &Routine| (!self.catalog.is_hidden(it, name)).then(|| it.name.clone());
         let may_be_built_in = !forms.is_empty() && conclave_value::is_built_in(name);
         may_be_built_in || forms.iter().any(|it| home(it) != home(forms[0]))
     }
@@ -149,7 +172,7 @@ impl Resolver<'_> {
         match statement {
             CreateTable(create) | CreateTableAs { table: create, .. } => {
                 self.place(&mut create.name)?;
-                create.likenesses.iter_mut().for_each(|like| self.old(&mut like.table));
+                create.likenesses.iter_mut().try_for_each(|like| self.old(&mut like.table))?;
                 create.columns.iter_mut().try_for_each(|it| self.column(it, &create.name))?;
                 create
                     .constraints
@@ -157,17 +180,17 @@ impl Resolver<'_> {
                     .try_for_each(|it| self.constraint(it, &create.name))?;
             }
             AlterTable(alter) => {
-                self.old(&mut alter.name);
+                self.old(&mut alter.name)?;
                 alter.actions.iter_mut().try_for_each(|it| self.action(it, &alter.name))?;
             }
             CreateIndex(create) => {
-                self.old(&mut create.table);
+                self.old(&mut create.table)?;
                 let parts = create.columns.iter_mut().map(|column| &mut column.value);
                 parts.chain(&mut create.predicate).try_for_each(|part| self.formula(part))?;
             }
             CreateView { name, query, .. } => {
                 self.place(name)?;
-                self.text_by(query, false, |text| trace_query(self.0, text))?
+                self.text_by(query, false, |text| trace_query(self.catalog, text))?
             }
             CreateRoutine(create) => {
                 self.place(&mut create.name)?;
@@ -179,19 +202,21 @@ impl Resolver<'_> {
                 self.place(name)?;
                 actions.iter_mut().try_for_each(|action| self.domain_action(action))?;
             }
-            AlterDomain { name, action } => self.domain_action(action).map(|()| self.old(name))?,
+            AlterDomain { name, action } => {
+                self.domain_action(action).and_then(|()| self.old(name))?
+            }
             CreateType { name, .. } => self.place(name)?,
             CreateSequence { name, options, .. } => {
-                self.place(name).map(|()| self.options(options))?
+                self.place(name).and_then(|()| self.options(options))?
             }
             AlterSequence { name, options, .. } => {
-                self.options(options);
-                self.old(name)
+                self.options(options)?;
+                self.old(name)?
             }
             AddLabel(self::AddLabel { name, .. })
             | Rename { from: name, .. }
             | AlterType { name, .. }
-            | Reindex(Some(name)) => self.old(name),
+            | Reindex(Some(name)) => self.old(name)?,
             Comment { kind, object, .. }
             | SetOwner { kind, object, .. }
             | AlterRoutine { kind, object, .. }
@@ -204,7 +229,7 @@ impl Resolver<'_> {
                 .flatten()
                 .try_for_each(|object| self.object(grant.kind, object))?,
             Truncate { tables, .. } | Vacuum(tables) | Analyze(tables) | Lock { tables, .. } => {
-                tables.iter_mut().for_each(|table| self.old(table))
+                tables.iter_mut().try_for_each(|table| self.old(table))?
             }
             _ => {}
         }
@@ -212,21 +237,22 @@ impl Resolver<'_> {
     }
 
     fn trigger(&self, create: &mut CreateTrigger) -> Result<()> {
-        self.old(&mut create.table);
+        self.old(&mut create.table)?;
         let (name, arguments) = (create.function.clone(), Some(Vec::new()));
         let wanted = ObjectName { name, arguments, may_list_outputs: false, table: None };
         create.function = self.routine(&wanted)?;
-        let trace = |text: &str| trace_condition(self.0, self.0.table(&create.table)?, text);
+        let trace =
+            |text: &str| trace_condition(self.catalog, self.catalog.table(&create.table)?, text);
         create.condition.iter_mut().try_for_each(|it| self.text_by(it, false, trace))
     }
 
     fn object(&self, kind: ObjectKind, object: &mut ObjectName) -> Result<()> {
         use ObjectKind::*;
         match (kind, &mut object.table) {
-            (_, Some(table)) => self.old(table),
+            (_, Some(table)) => self.old(table)?,
             (Role | Schema, _) => {}
             (Function | Procedure | Routine, _) => object.name = self.routine(object)?,
-            _ => self.old(&mut object.name),
+            _ => self.old(&mut object.name)?,
         }
         Ok(())
     }
@@ -235,10 +261,10 @@ impl Resolver<'_> {
     fn routine(&self, wanted: &ObjectName) -> Result<String> {
         let name = &wanted.name;
         // What is wrong with its types is found later, when `IF EXISTS` can excuse it.
-        let meant = routines_meant(self.0, self.0.visible_routines(name), wanted);
+        let meant = routines_meant(self.catalog, self.catalog.visible_routines(name), wanted);
         match &meant.unwrap_or_default()[..] {
-            [] => Ok(self.0.resolve_routine(name).into_owned()),
-            [only] => Ok(only.name.clone()),
+            [] => self.reachable(self.catalog.resolve_routine(name).into_owned()),
+            [only] => self.reachable(only.name.clone()),
             _ => fail!(AMBIGUOUS_FUNCTION, "routine name \"{name}\" is not unique"),
         }
     }
@@ -251,8 +277,8 @@ impl Resolver<'_> {
         }
     }
 
-    fn options(&self, options: &mut SequenceOptions) {
-        options.owner.iter_mut().flatten().for_each(|(table, _)| self.old(table));
+    fn options(&self, options: &mut SequenceOptions) -> Result<()> {
+        options.owner.iter_mut().flatten().try_for_each(|(table, _)| self.old(table))
     }
 
     /// Its sequence lies beside its `table`.
@@ -280,7 +306,7 @@ impl Resolver<'_> {
             ConstraintKind::ForeignKey(key) if self.will_mean(&key.parent, table) => {
                 table.clone_into(&mut key.parent)
             }
-            ConstraintKind::ForeignKey(key) => self.old(&mut key.parent),
+            ConstraintKind::ForeignKey(key) => self.old(&mut key.parent)?,
             ConstraintKind::PrimaryKey(_) | ConstraintKind::Unique { .. } => {}
         }
         Ok(())
@@ -288,8 +314,8 @@ impl Resolver<'_> {
 
     /// Whether the name means `table`, once that exists.
     fn will_mean(&self, name: &str, table: &str) -> bool {
-        let mut keys = self.0.candidates(name);
-        keys.find(|it| it == table || self.0.is_name_taken(it)).is_some_and(|it| it == table)
+        let mut keys = self.catalog.candidates(name);
+        keys.find(|it| it == table || self.catalog.is_name_taken(it)).is_some_and(|it| it == table)
     }
 
     fn action(&self, action: &mut AlterAction, table: &str) -> Result<()> {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, admit_default, bind_stored_view, bind_view, require_plain_view};
+use conclave_plan::bind::{
+    admit_default, bind_stored_view, bind_view, require_plain_view, result_of_aggregate,
+};
 use conclave_plan::catalog::*;
 use conclave_plan::routine::Source;
 use conclave_plan::stop::{Flow, error, fail, unsupported};
@@ -198,11 +200,14 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
-        let mut routine =
-            routine_of(self.catalog(), create, self.executor.work.transaction.level())?;
-        if let Some(options) = &create.aggregate {
-            make_aggregate(self.catalog(), &mut routine, options)?;
-        }
+        let make = |catalog: &Catalog| {
+            let mut routine = routine_of(catalog, create, self.executor.work.transaction.level())?;
+            if let Some(options) = &create.aggregate {
+                make_aggregate(catalog, &mut routine, options)?;
+            }
+            Flow::Ok(routine)
+        };
+        let mut routine = self.executor.without_impostors(None, make, |_| &[])??;
         if create.keeps_current_path {
             routine.search_path =
                 Some(self.executor.work.attempt.configuration.search_path().to_owned());
@@ -328,9 +333,7 @@ fn make_aggregate(
     routine.returns = Some(match (routine.is_polymorphic(), &definition.finish) {
         (true, Some(_)) => unsupported!("a polymorphic aggregate with a final function"),
         (true, None) => definition.state,
-        (false, _) => Binder::new(catalog, Vec::new())
-            .fold_group(&definition, conclave_plan::plan::Expression::null(group))?
-            .base(),
+        (false, _) => result_of_aggregate(catalog, &definition, group)?,
     });
     routine.aggregate = Some(definition);
     Ok(())
@@ -378,6 +381,11 @@ fn require_same_calls(old: &Routine, new: &Routine) -> Flow<()> {
 }
 
 fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine, level: Level) -> Flow<Routine> {
+    /// PostgreSQL allows 100 inputs, and as many outputs as a query can have.
+    const PARAMETERS_MAX: usize = 100 + 1664;
+    if create.parameters.len() > PARAMETERS_MAX {
+        fail!(TOO_MANY_ARGUMENTS, "a routine can have at most {PARAMETERS_MAX} parameters");
+    }
     let (mut parameters, mut domains) = (Vec::new(), std::collections::BTreeMap::new());
     for ast::RoutineParameter { name, mode, declared, default } in &create.parameters {
         let declared = catalog.declared(declared)?;

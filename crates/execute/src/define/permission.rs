@@ -38,7 +38,12 @@ impl Definer<'_, '_> {
             AlterTable(alter) => {
                 self.require_owner_of_relation(&alter.name)?;
                 alter.actions.iter().try_for_each(|action| match action {
-                    AlterAction::AddColumn { constraints, .. } => {
+                    AlterAction::AddColumn { column, constraints, .. } => {
+                        // It runs before `authorize_names` can see it.
+                        if let Some(ast::ColumnDefault::Expr(default)) = &column.default {
+                            let names = names_in(&default.text);
+                            names.iter().try_for_each(|it| self.executor.authorize_naming(it))?;
+                        }
                         self.authorize_references(constraints)
                     }
                     AlterAction::AddConstraint(it) => {

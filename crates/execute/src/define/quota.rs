@@ -7,15 +7,21 @@ use std::time::Duration;
 use conclave_plan::catalog::{Catalog, Object};
 use conclave_plan::stop::{Flow, fail};
 use conclave_syntax::ast::Statement;
-use conclave_value::UserType;
+use conclave_types::codec;
+use conclave_value::{Shape, Type, UserType};
 
-use super::Definer;
+use super::table::COLUMNS_MAX;
+use super::{Definer, TypeDefiner};
 
 /// Between the transactions in which a role changes the schema.
 const CHANGE_INTERVAL: Duration = Duration::from_millis(20);
 /// Each object that it changes, and each byte of that, makes the next wait so much longer.
 const REST_PER_OBJECT: Duration = Duration::from_micros(200);
 const REST_PER_BYTE: Duration = Duration::from_nanos(100);
+/// A formula takes far longer to bind than to read.
+const REST_PER_BYTE_OF_FORMULAS: Duration = Duration::from_micros(1);
+/// Of the checks, indexes and generated columns of one table or domain. All transactions wait while they are bound.
+const FORMULAS_WEIGHT_MAX: usize = 2 << 20;
 /// Of the catalog, for what one role owns: about 8,000 small tables.
 const ROLE_BYTES_MAX: usize = 32 << 20;
 /// A process keeps every version of a type that it has met, even one that was rolled back.
@@ -70,9 +76,12 @@ impl Definer<'_, '_> {
         {
             let count = catalog.changes.len().saturating_sub(before.changes.len());
             let grown = catalog.bytes_of(&role.name).abs_diff(before.bytes_of(&role.name));
-            let bytes = changed.iter().map(Object::stored_bytes).sum::<usize>().max(grown);
+            let bytes = changed.iter().map(Object::weight).sum::<usize>().max(grown);
             let times = |count| u32::try_from(count).unwrap_or(u32::MAX);
-            let rest = REST_PER_OBJECT * times(count) + REST_PER_BYTE * times(bytes);
+            let formulas = changed.iter().map(Object::weight_of_formulas).sum();
+            let rest = REST_PER_OBJECT * times(count)
+                + REST_PER_BYTE * times(bytes)
+                + REST_PER_BYTE_OF_FORMULAS * times(formulas);
             engine.rests().queue(payer, engine.runtime().now(), Duration::ZERO, rest);
         }
         // It can give objects to its groups, and to nobody else.
@@ -87,10 +96,15 @@ impl Definer<'_, '_> {
         }
         for object in &changed {
             if object.grants().is_none() && object.stored_bytes() > Object::TYPE_BYTES_MAX {
-                let limit = Object::TYPE_BYTES_MAX >> 10;
+                return refuse_large_type();
+            }
+            let former = || before.owner_of(object.oid()).map_or(0, Object::weight_of_formulas);
+            let weight = object.weight_of_formulas();
+            if weight > FORMULAS_WEIGHT_MAX && weight > former() {
                 fail!(
                     CONFIGURATION_LIMIT_EXCEEDED,
-                    "a role's type can take at most {limit} KiB of the catalog"
+                    "the checks, indexes and generated columns of a role's table or domain can take at most {} MiB of memory",
+                    FORMULAS_WEIGHT_MAX >> 20
                 );
             }
         }
@@ -107,4 +121,23 @@ impl Definer<'_, '_> {
         }
         Ok(())
     }
+}
+
+impl TypeDefiner<'_, '_> {
+    /// The process keeps the definition for good, so it is judged first.
+    pub(super) fn intern(&self, oid: u32, name: &str, shape: Shape) -> Flow<Type> {
+        if matches!(&shape, Shape::Row(fields) if fields.len() > COLUMNS_MAX) {
+            fail!(TOO_MANY_COLUMNS, "a type can have at most {COLUMNS_MAX} fields");
+        } else if self.executor.rights().are_limited()
+            && codec::length_within(&shape, Object::TYPE_BYTES_MAX).is_none()
+        {
+            return refuse_large_type();
+        }
+        Ok(UserType::new(oid, name, shape).intern())
+    }
+}
+
+fn refuse_large_type<T>() -> Flow<T> {
+    let limit = Object::TYPE_BYTES_MAX >> 10;
+    fail!(CONFIGURATION_LIMIT_EXCEEDED, "a role's type can take at most {limit} KiB of the catalog")
 }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{Binder, require_immutable_formula, require_plain_formula};
+use conclave_plan::bind::{
+    Authorized, NewValue, bind_new_values, require_immutable_formula, require_plain_formula,
+    validate_default,
+};
 use conclave_plan::catalog::*;
 use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, fail, unsupported};
@@ -12,7 +15,7 @@ use conclave_value::{Cast, Coercion, Context, DeclaredType, Modifier, Result, Ty
 
 use super::Definer;
 use super::literals::keep_types;
-use super::table::{require_akin, require_indexable, validate_default};
+use super::table::{require_akin, require_indexable};
 use crate::large::bulk_transaction::Filler;
 
 pub(super) struct Retype<'s> {
@@ -112,11 +115,10 @@ impl Definer<'_, '_> {
 
     /// Gives the columns of `new` their types.
     fn convert(&self, old: &Table, new: &mut Table, retypes: &[Retype]) -> Flow<Conversion> {
-        let mut binder = Binder::of_row(self.catalog(), old);
-        let (mut values, mut keeps_rows, mut altered) = (Vec::new(), true, Vec::new());
+        let mut sources = Vec::new();
         for retype in retypes {
             let (name, at) = (retype.column, old.column(retype.column)?);
-            if values.iter().any(|(column, _)| *column == at) {
+            if sources.iter().any(|(column, _)| *column == at) {
                 unsupported!("altering the type of column \"{name}\" twice");
             } else if old.columns[at].formula().is_some() || old.generated_from(at).is_some() {
                 unsupported!("changing the type of a generated column, or of one that it uses,");
@@ -128,16 +130,21 @@ impl Definer<'_, '_> {
             if old.columns[at].has_idle_default() && declared.domain().is_some() {
                 new.columns[at].default = None;
             }
-            let value = binder.value_of_row(&retype.source())?;
-            let is_kept =
-                value.as_slot() == Some(at) && only_widens(old.columns[at].declared, declared);
-            let value = binder.assigned(value, &new.columns[at])?;
+            sources.push((at, retype.source()));
+        }
+        let bind = |catalog: &Catalog| {
+            bind_new_values(catalog, old, sources.iter().map(|(at, it)| (it, &new.columns[*at])))
+        };
+        let Authorized { bound, slot_count, uses } =
+            self.executor.without_impostors(None, bind, |_| &[])??.authorize(self.executor)?;
+        let (mut values, mut keeps_rows, mut altered) = (Vec::new(), true, Vec::new());
+        for (&(at, _), NewValue { value, source }) in sources.iter().zip(bound) {
+            let is_kept = source == Some(at)
+                && only_widens(old.columns[at].declared, new.columns[at].declared);
             keeps_rows &= is_kept;
             altered.extend((!is_kept && !is_same_integer(&value, at)).then_some(at));
             values.push((at, value));
         }
-        let (slot_count, uses) = binder.finish();
-        self.executor.authorize_all(&uses)?;
         let calls_routines = !uses.routines.is_empty() || !uses.tables.is_empty();
         Ok(Conversion {
             filler: Filler { values, slot_count, calls_routines },

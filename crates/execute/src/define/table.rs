@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::bind::{
-    Binder, bind_filling, bind_formula, require_immutable_formula, require_plain_default,
-    require_plain_formula,
+    FormulaBinder, bind_filling, require_immutable_formula, require_plain_formula, validate_default,
 };
 use conclave_plan::catalog::*;
 use conclave_plan::plan::{Body, Expression, Plan};
@@ -18,7 +17,7 @@ use conclave_value::{Collation, Context, DeclaredType, Result, SqlError, SqlStat
 use super::{Definer, invent_name};
 use crate::executor::{Frame, RowStore};
 
-const COLUMNS_MAX: usize = 1600;
+pub(super) const COLUMNS_MAX: usize = 1600;
 
 impl Definer<'_, '_> {
     pub(super) async fn create_table(&mut self, create: &ast::CreateTable) -> Flow<()> {
@@ -180,8 +179,14 @@ impl Definer<'_, '_> {
             return Ok(());
         }
         let (context, mut new) = (&self.executor.work.context, Table::clone(&old));
-        let immutable = |text: &str, is_condition| match formula(&old, text, is_condition, context)?
-        {
+        let mut binder = binder_for(&old);
+        let mut immutable = |text: &str, is_condition| match formula(
+            &mut binder,
+            &old,
+            text,
+            is_condition,
+            context,
+        )? {
             formula if formula.bound.is_immutable() => {
                 require_immutable_formula(&old.columns, &formula).map(|()| formula)
             }
@@ -336,7 +341,7 @@ pub(super) fn bind_generated(table: &mut Table, first: usize, context: &Context)
     for position in first..table.columns.len() {
         let column = &table.columns[position];
         let Some(Formula { text, .. }) = column.formula() else { continue };
-        let formula = formula(table, text, false, context)?;
+        let formula = formula(&mut binder_for(table), table, text, false, context)?;
         require_immutable_formula(&table.columns, &formula)?;
         if column.declared.domain().is_some() {
             unsupported!("a generated column of a domain");
@@ -350,28 +355,6 @@ pub(super) fn bind_generated(table: &mut Table, first: usize, context: &Context)
         fail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
     Ok(())
-}
-
-pub(super) fn validate_default(
-    catalog: &Catalog,
-    column: &Column,
-    context: &Context,
-) -> Result<()> {
-    let mut binder = Binder::new(catalog, Vec::new());
-    binder.default_of(column).map_err(|error| match error.state {
-        SqlState::UNDEFINED_COLUMN => SqlError::unsupported("a column in a DEFAULT expression"),
-        _ => error,
-    })?;
-    binder.require_lasting(context)?;
-    if binder.finish().1.has_subqueries {
-        unsupported!("a subquery in a DEFAULT expression");
-    }
-    match &column.default {
-        Some(ColumnDefault::Text(text)) => {
-            require_plain_default(catalog, text, column.declared.base)
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Adds a constraint to the definition. An index that it needs has no tree yet.
@@ -423,7 +406,7 @@ pub(super) fn append_constraint(
             });
         }
         ConstraintKind::Check(source) => {
-            let condition = formula(table, &source.text, true, context)?;
+            let condition = formula(&mut binder_for(table), table, &source.text, true, context)?;
             let only =
                 if let [(_, only)] = condition.columns[..] { vec![only] } else { Vec::new() };
             let (name, is_unproven) =
@@ -440,22 +423,27 @@ pub(super) fn append_constraint(
     Ok(())
 }
 
+/// For formulas that are to be added to the table.
+pub(super) fn binder_for(table: &Table) -> FormulaBinder<'_> {
+    FormulaBinder::beside(&table.columns, table.weight_of_formulas())
+}
+
 pub(super) fn formula(
+    binder: &mut FormulaBinder,
     table: &Table,
     text: &str,
     is_condition: bool,
     context: &Context,
 ) -> Result<Formula> {
-    let mut columns: Vec<_> = table.live_columns().map(|(at, it)| (it.name.clone(), at)).collect();
+    let names = table.live_columns().map(|(at, it)| (it.name.clone(), at)).collect();
     let own = format!("\"{}\"", ast::unqualified(&table.name));
-    let (bound, read) = match bind_formula(&table.columns, text, &columns, is_condition, context) {
+    let (mut formula, read) = match binder.bind(text, names, is_condition, context) {
         Err(error) if error.state == SqlState::UNDEFINED_TABLE && error.message.ends_with(&own) => {
             unsupported!("naming the table in one of its constraints or indexes")
         }
         bound => bound?,
     };
-    columns.retain(|(_, position)| read.contains(position));
-    let formula = Formula { text: text.to_owned(), columns, bound, reading: context.reading };
+    formula.columns.retain(|(_, position)| read.contains(position));
     require_plain_formula(&table.columns, &formula).map(|()| formula)
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use conclave_plan::bind::bind_view;
 use conclave_plan::catalog::*;
 use conclave_plan::protocol::Severity;
-use conclave_plan::stop::{Flow, error, fail};
+use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast::{
     ConstraintKind, OnCommit, Statement, TEMPORARY, qualified, schema_of, unqualified,
 };
@@ -50,6 +50,28 @@ pub(super) fn require_same_life(child: &str, parent: &str) -> Result<()> {
             )
         }
     }
+}
+
+/// A column or a field cannot always be dropped along with its type, and the end of a session must not fail.
+pub(super) fn require_lasting_types(catalog: &Catalog, before: &Catalog) -> Result<()> {
+    let lasts = |key: &str| !is_temporary(schema_name(key));
+    let fleeting_types = |object: &Object| {
+        let name = |it| match catalog.domains_of(it).next() {
+            Some(domain) => Some(domain.name.clone()),
+            None => it.base.user().map(|it| it.name.clone()),
+        };
+        Vec::from_iter(object.declarations().into_iter().filter_map(name).filter(|it| !lasts(it)))
+    };
+    for object in catalog.objects_changed_since(before) {
+        let types = fleeting_types(&object);
+        if lasts(object.name()) && !types.is_empty() {
+            let known = before.owner_of(object.oid()).map(fleeting_types).unwrap_or_default();
+            if types.len() > known.len() {
+                unsupported!("a temporary type in {}, which is not temporary,", object.title());
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Work {

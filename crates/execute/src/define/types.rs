@@ -59,7 +59,7 @@ impl TypeDefiner<'_, '_> {
         if let Some(twice) = names.into_iter().find(|name| !seen.insert(*name)) {
             fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
         }
-        let defined = UserType::new(self.executor.catalog().next_oid()? + 1, name, shape).intern();
+        let defined = self.intern(self.executor.catalog().next_oid()? + 1, name, shape)?;
         // Its text could bring in any value.
         if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
             unsupported!("a domain in a composite type");
@@ -97,10 +97,8 @@ impl TypeDefiner<'_, '_> {
             unsupported!("adding yet another label at this place");
         }
         labels.insert(position, labeled(rank, label)?);
-        self.executor
-            .work
-            .put_object(Object::Type(UserType::new(oid, name, Shape::Enum(labels)).intern()))
-            .await
+        let new = self.intern(oid, name, Shape::Enum(labels))?;
+        self.executor.work.put_object(Object::Type(new)).await
     }
 
     pub(super) async fn rename_type(&mut self, old: Type, name: &str) -> Flow<()> {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use conclave_plan::bind::Authorizer;
 use conclave_plan::catalog::{
     Basis, Catalog, NEW_OID, Need, Object, Part, Rights, Routine, RoutineId, is_temporary,
     permission_denied, read_version, schema_name,
@@ -15,7 +16,7 @@ use conclave_runtime::Bug;
 use conclave_syntax::ast::Privilege;
 use conclave_value::SqlError;
 
-use super::Executor;
+use super::{Duty, Executor};
 use crate::work::Work;
 
 #[derive(Clone, Default)]
@@ -44,6 +45,12 @@ impl Work {
             .rights_of(self.attempt.configuration.role.as_ref())
             .redact(&self.attempt.catalog, &mut error);
         error
+    }
+}
+
+impl Authorizer for Executor<'_> {
+    fn authorize_uses(&self, uses: &Uses) -> Flow<()> {
+        self.authorize_all(uses)
     }
 }
 
@@ -87,6 +94,21 @@ impl Executor<'_> {
             self.work.follow_rights();
         }
         std::mem::replace(&mut self.authority.principal, principal)
+    }
+
+    /// Puts the duty off until the commit, or until `SET CONSTRAINTS`.
+    #[inline]
+    pub(crate) fn defer(&mut self, mut duty: Duty) {
+        duty.deferred_by.get_or_insert_with(|| self.authority.principal.clone());
+        self.work.attempt.deferred.add(duty);
+    }
+
+    /// What was deferred is the session's work. Only the principal that deferred it can hasten it with its own rights.
+    pub(crate) fn principal_of(&self, duty: &Duty) -> Principal {
+        match &duty.deferred_by {
+            Some(other) if *other != self.authority.principal => Principal::Session,
+            _ => self.authority.principal.clone(),
+        }
     }
 
     /// A snapshot may be hours old, and no conflict tells it of a `REVOKE`. Nor does one tell a statement that reads no row.
@@ -237,6 +259,7 @@ impl Executor<'_> {
 
     /// For an object that is named only while the statement runs.
     pub(crate) fn authorize_naming(&self, key: &str) -> Flow<()> {
+        self.catalog().require_own(key)?;
         let need = self.rights().are_limited().then(|| self.catalog().usage_for(key)).flatten();
         need.map_or(Ok(()), |it| self.authorize(&it.object, it.privilege))
     }

@@ -6,6 +6,8 @@ use conclave_syntax::ast::Deferral;
 use conclave_value::Value;
 use rpds::{ListSync, RedBlackTreeSetSync};
 
+use super::Principal;
+
 /// The lists are persistent, so that a savepoint costs the same however long they are.
 #[derive(Clone, Default)]
 pub struct Deferred {
@@ -30,6 +32,15 @@ pub struct Duty {
     pub values: Vec<Value>,
     /// It arose from a change of a foreign key's parent, and not of the key's own table.
     pub is_of_parent: bool,
+    /// Absent until it is deferred.
+    pub(super) deferred_by: Option<Principal>,
+}
+
+impl Duty {
+    #[inline]
+    pub fn new(oid: Oid, values: Vec<Value>, is_of_parent: bool) -> Self {
+        Self { oid, values, is_of_parent, deferred_by: None }
+    }
 }
 
 impl Deferred {
@@ -71,7 +82,7 @@ impl Deferred {
         self.modes.push_front_mut((oid, is_deferred));
     }
 
-    pub fn add(&mut self, duty: Duty) {
+    pub(super) fn add(&mut self, duty: Duty) {
         self.duty_bytes += 2 * size_of::<Duty>() + size_of_values(&duty.values);
         self.duties.push_front_mut(duty);
     }

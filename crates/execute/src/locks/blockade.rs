@@ -139,7 +139,9 @@ pub(crate) fn end_blocker(engine: &Engine, session: SessionId, blockade: &Blocka
                 false => LENT_ROW_LIMIT,
             };
     }
-    if must_end && activity.canceller().terminate_with(|| farewell(engine, blockade)) {
+    if must_end
+        && activity.canceller().terminate_with(|| farewell(engine, activity.role(), blockade))
+    {
         engine.runtime().probe("sql: ended a session that kept others waiting");
         tracing::warn!(
             pid = session.pid,
@@ -161,9 +163,9 @@ fn table_of<'a>(catalog: &'a Catalog, lock: &Lock) -> Option<&'a Table> {
     catalog.tables().map(|it| &**it).find(|it| it.trees().any(|tree| tree == lock.tree))
 }
 
-fn farewell(engine: &Engine, blockade: &Blockade) -> SqlError {
+fn farewell(engine: &Engine, role: Option<RoleId>, blockade: &Blockade) -> SqlError {
     let Blockade { lock, waited, waiter_count, waiters, .. } = blockade;
-    let row = describe(engine, lock).unwrap_or_else(|| "a row".to_owned());
+    let row = describe(engine, role, lock).unwrap_or_else(|| "a row".to_owned());
     error!(
         IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
         "terminating connection: its transaction keeps others waiting for {row}"
@@ -175,9 +177,12 @@ fn farewell(engine: &Engine, blockade: &Blockade) -> SqlError {
     .with_hint("End transactions sooner, or have an administrator raise lock_blocking_budget for the role.")
 }
 
-fn describe(engine: &Engine, lock: &Lock) -> Option<String> {
+fn describe(engine: &Engine, role: Option<RoleId>, lock: &Lock) -> Option<String> {
     let catalog = engine.latest_catalog();
     let table = table_of(&catalog, lock)?;
+    if !catalog.rights_of(role.as_ref()).may_read(&catalog, table) {
+        return Some(format!("a row of \"{}\"", table.name));
+    }
     let path = table.paths().find(|&path| table.tree_of(path) == lock.tree)?;
     Some(format!(
         "the row {} of \"{}\"",

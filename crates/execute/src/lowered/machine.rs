@@ -246,7 +246,7 @@ impl<'m> Machine<'m, '_> {
                 }
                 Step::Defer(oid, ref values) => {
                     let values = values.iter().map(|&it| registers[it].clone()).collect();
-                    executor.work.attempt.deferred.add(Duty { oid, values, is_of_parent: false })
+                    executor.defer(Duty::new(oid, values, false))
                 }
                 Step::Protect => self.protect()?,
                 Step::Open(ref rows) => self.open_loop(rows)?,

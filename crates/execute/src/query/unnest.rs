@@ -30,14 +30,18 @@ pub(super) async fn next(
                 }
                 ListSource::System(table, Some(key)) => {
                     let values = &executor.values(&key.values, frame).await?;
+                    let before = charge.used();
                     let look_up = || {
+                        // It may be run twice.
+                        charge.resize_for_role(before, executor.engine)?;
                         let sought = Sought { column: key.column, values, like: key.like };
-                        table.look_up(executor, frame.described.as_deref(), sought)
+                        table.look_up(executor, frame.described.as_deref(), sought, &mut charge)
                     };
                     executor.interrupts().run(look_up)??
                 }
                 ListSource::System(table, None) => {
-                    crate::system::read(table, executor, frame.described.as_deref()).await?
+                    crate::system::read(table, executor, frame.described.as_deref(), &mut charge)
+                        .await?
                 }
             });
             let bytes = || charge.used() + arrays.last().map_or(0, Value::memory_size);

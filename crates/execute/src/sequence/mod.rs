@@ -135,6 +135,7 @@ impl Drawing<'_, '_> {
 
     fn sequence_by_key(&self, key: &str, privileges: &[Privilege]) -> Flow<Arc<Sequence>> {
         let catalog = self.executor.catalog();
+        catalog.require_own(key)?;
         // All threads share the reference count, so the catalog's own object is the one to be checked.
         let object = catalog.relation(key)?;
         let sequence = match object {

@@ -578,7 +578,7 @@ impl Binder<'_> {
     /// Binds a text from the catalog, which sees none of the statement's names.
     /// A literal is read as `base` at once, but fitted to a length or a scale only when it is used.
     pub fn stored_expression(&mut self, text: &str, base: Type) -> Result<Expression> {
-        self.isolated(|binder| binder.default_expression(text, base))
+        self.isolated(super::Lender::Nobody, |binder| binder.default_expression(text, base))
     }
 
     pub(super) fn default_expression(&mut self, text: &str, base: Type) -> Result<Expression> {

@@ -11,6 +11,7 @@ use conclave_value::{Collation, Result, Type, Value};
 use super::Binder;
 use super::call::Called;
 use super::former::Construct;
+use super::needs::Lender;
 use super::scope::{CommonSource, CommonTable, Name, Names, Relation, Scope, find_name, hidden};
 use super::sources::Sources;
 use super::spool::Sharing;
@@ -80,7 +81,11 @@ impl Binder<'_> {
     }
 
     /// Runs `bind` on a text from the catalog, with all the statement's names out of sight.
-    pub(super) fn isolated<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn isolated<T>(
+        &mut self,
+        lender: Lender,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let hidden = (
             take(&mut self.scopes),
             take(&mut self.common_tables),
@@ -88,7 +93,10 @@ impl Binder<'_> {
             self.inlined.take(),
         );
         let (was_in_view, trace) = (replace(&mut self.is_in_view, true), self.trace.take());
-        let bound = self.descend(1, bind).map_err(|mut error| {
+        let outer = replace(&mut self.lender, lender);
+        let bound = self.descend(1, bind);
+        self.lender = outer;
+        let bound = bound.map_err(|mut error| {
             error.position = None;
             error
         })?;
@@ -305,10 +313,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn view(&mut self, view: &View) -> Result<(Node, Relation)> {
-        let outer = replace(&mut self.view_owner, view.grants.owner().map(str::to_owned));
-        let bound = self.isolated(|binder| binder.view_query(view))?;
-        self.view_owner = outer;
-        Ok(bound)
+        self.isolated(Lender::of(view), |binder| binder.view_query(view))
     }
 
     pub(super) fn view_query(&mut self, view: &View) -> Result<(Node, Relation)> {
@@ -519,8 +524,13 @@ impl Binder<'_> {
     /// A relation of `pg_catalog` or `information_schema`.
     fn system_relation(&mut self, relation: &'static SystemRelation) -> Result<(Node, Relation)> {
         let (mut query, names) = match &relation.definition {
-            Definition::View(query) => self.isolated(|binder| binder.query(query))?,
+            Definition::View(query) => {
+                self.isolated(self.lender.clone(), |binder| binder.query(query))?
+            }
             Definition::Table(table) => {
+                if let Some(guard) = relation.guard() {
+                    self.need(guard, Privilege::Select);
+                }
                 let columns = table.columns.iter().map(|it| (it.name.to_owned(), it.base.into()));
                 let Called::Rows(node, mut columns) =
                     self.unnest(ListSource::System(table, None), columns.collect())

@@ -130,12 +130,19 @@ impl Binder<'_> {
             take(&mut self.common_tables),
             self.variables.take(),
             take(&mut self.is_in_view),
+            take(&mut self.lender),
             self.trace.take(),
             replace(&mut self.is_in_old_routine, routine.predates(conclave_types::Level::V0_6)),
         );
         let (value, _) = self.descend(1, |binder| binder.scalar_subquery(&query))?;
-        (self.common_tables, self.variables, self.is_in_view, self.trace, self.is_in_old_routine) =
-            hidden;
+        (
+            self.common_tables,
+            self.variables,
+            self.is_in_view,
+            self.lender,
+            self.trace,
+            self.is_in_old_routine,
+        ) = hidden;
         (self.scopes, self.inlined) = (scopes, inlined);
         if routine.volatile
             && (self.uses.tables.len() > table_count || !value.reads(|it| slots.contains(&it)))

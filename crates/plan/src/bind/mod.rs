@@ -9,6 +9,7 @@ mod convert;
 mod domains;
 mod feed;
 mod former;
+mod formulas;
 mod from;
 mod grouping;
 mod grouping_sets;
@@ -26,6 +27,7 @@ mod scalar;
 mod scope;
 mod sources;
 mod spool;
+mod standalone;
 mod trace;
 mod xmax;
 
@@ -33,8 +35,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use conclave_syntax::ast;
 use conclave_syntax::ast::{CopyDirection, Statement};
-use conclave_syntax::{Referent, ast};
 use conclave_types::HashSet;
 use conclave_value::fuel::Ration;
 use conclave_value::{Coercion, Context, DeclaredType, Result, SqlError, Type, fuel};
@@ -46,12 +48,15 @@ pub use self::former::{
     require_immutable_formula, require_plain_condition, require_plain_default,
     require_plain_formula, require_plain_view,
 };
+pub use self::formulas::FormulaBinder;
 use self::locks::Locks;
+use self::needs::Lender;
 pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
 pub(crate) use self::scope::is_system_column;
 use self::scope::{CommonTable, Names, Scope};
 use self::sources::Sources;
+pub use self::standalone::*;
 pub use self::trace::*;
 use crate::catalog::{Catalog, Column, Need, Object, Part, Table, View, permission_denied};
 use crate::plan::{
@@ -70,7 +75,8 @@ const PARTS_MAX: usize = 1 << 20;
 const PART_BYTES: usize = 4 * size_of::<Expression>();
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
-pub struct Binder<'a> {
+/// It is private to this crate, so that what it notes of privileges cannot be dropped elsewhere (`standalone`).
+pub(crate) struct Binder<'a> {
     catalog: &'a Catalog,
     /// Those of the routine that the statement is part of.
     variables: Option<&'a Variables>,
@@ -104,7 +110,7 @@ pub struct Binder<'a> {
     volatile_count: usize,
     preludes: Vec<Arc<Modify>>,
     uses: Uses,
-    /// Within a view or other stored text, which may read what its user may not.
+    /// Within a view or other stored text.
     is_in_view: bool,
     /// That text is a check or a part of an index, without which its table cannot be loaded.
     is_in_formula: bool,
@@ -119,10 +125,7 @@ pub struct Binder<'a> {
     /// Its query gives the columns of a view.
     is_for_new_view: bool,
     inserted: Option<xmax::Inserted>,
-    /// That of the innermost view, unless it is the administrator.
-    view_owner: Option<String>,
-    /// Stored text has named a relation.
-    has_lent_rights: bool,
+    lender: Lender,
     /// The rows of those tables that have privileges on columns.
     guarded_rows: Vec<needs::GuardedRow>,
     stored: StoredText,
@@ -146,6 +149,7 @@ struct StoredText {
     pub moments: Vec<Expression>,
     /// The sequences that stored text names.
     pub sequences: Vec<String>,
+    pub names_a_relation: bool,
 }
 
 /// Of the statement so far. Each has a limit.
@@ -224,18 +228,6 @@ pub fn bind_stored_view(catalog: &Catalog, view: &View, context: &Context) -> Re
     binder.require_lasting(context)
 }
 
-/// Fails unless the default of a domain or a parameter can be kept as text.
-pub fn admit_default(catalog: &Catalog, text: &str, base: Type, context: &Context) -> Result<()> {
-    let mut binder = Binder::new(catalog, Vec::new());
-    binder.stored_expression(text, base)?;
-    // It would read with the administrator's rights.
-    if binder.has_lent_rights {
-        unsupported!("a subquery in a DEFAULT expression");
-    }
-    binder.require_lasting(context)?;
-    require_plain_default(catalog, text, base)
-}
-
 /// The tables that a view reads, also through other views. Each view's owner must have one of the `sufficient` privileges on what that names.
 pub fn tables_of_view(
     catalog: &Catalog,
@@ -253,45 +245,6 @@ pub fn tables_of_view(
         }
     }
     Ok(binder.uses.tables)
-}
-
-/// Binds an expression over a frame that is just a row of these `columns`, which it may use by
-/// these `names`. Returns also the positions of those that it does.
-pub fn bind_formula(
-    columns: &[Column],
-    text: &str,
-    names: &[(String, usize)],
-    is_condition: bool,
-    context: &Context,
-) -> Result<(Expression, Vec<usize>)> {
-    // It is bound whenever its table is loaded, and so may rest on nothing else in the catalog.
-    let catalog = Catalog::of_columns(columns);
-    let mut binder = Binder::of_formula(&catalog, columns, names);
-    binder.reading = context.reading;
-    let (expr, is_foreign) =
-        (conclave_syntax::parse_expression(text)?, std::cell::Cell::new(false));
-    // What the user has defined has had its schema written before it.
-    conclave_syntax::rewrite(text, |referent, name| {
-        let is_object = matches!(referent, Referent::Function | Referent::Type)
-            && ast::schema_of(name).is_some();
-        is_foreign
-            .set(is_foreign.get() || is_object && !catalog.is_name_taken(&catalog.resolve(name)));
-        None
-    })?;
-    if is_foreign.get() {
-        unsupported!(
-            "a user's function, or a type that no column has, in a constraint or an index"
-        );
-    }
-    let condition = binder.row_by_row("constraints and indexes", |binder| match is_condition {
-        true => binder.condition(&expr, "CHECK"),
-        false => binder.expression(&expr),
-    })?;
-    if condition.has_task() {
-        unsupported!("a subquery or a volatile function in a constraint or an index");
-    }
-    binder.require_lasting(context)?;
-    Ok((condition, binder.references))
 }
 
 impl<'a> Binder<'a> {
@@ -324,8 +277,7 @@ impl<'a> Binder<'a> {
             is_for_new_table: false,
             is_for_new_view: false,
             inserted: None,
-            view_owner: None,
-            has_lent_rights: false,
+            lender: Lender::Nobody,
             guarded_rows: Vec::new(),
             stored: StoredText::default(),
             read_at: None,
@@ -431,10 +383,6 @@ impl<'a> Binder<'a> {
     }
 
     /// For expressions of a table's row, which is in the first slots.
-    pub fn of_row(catalog: &'a Catalog, table: &Table) -> Self {
-        Self::of_row_as(catalog, table, &table.name)
-    }
-
     fn of_row_as(catalog: &'a Catalog, table: &Table, alias: &str) -> Self {
         let mut binder = Self::new(catalog, Vec::new());
         let names = Names::of_columns(table, alias, binder.allocate(table.width()).start);

@@ -6,8 +6,23 @@ use std::sync::Arc;
 use conclave_syntax::ast::Privilege;
 
 use super::Binder;
-use crate::catalog::{Need, Object, Part, Table};
+use crate::catalog::{Need, Object, Part, Rights, Table, View};
 use crate::plan::Slot;
+
+/// Whose rights stand in for those of the statement's user, where relations are read. Only a view has one.
+#[derive(Clone, Default)]
+pub(super) enum Lender {
+    #[default]
+    Nobody,
+    Role(String),
+    Administrator,
+}
+
+impl Lender {
+    pub(super) fn of(view: &View) -> Self {
+        view.grants.owner().map_or(Self::Administrator, |it| Self::Role(it.to_owned()))
+    }
+}
 
 /// The slots of the columns of a table that has privileges on columns.
 pub(super) struct GuardedRow {
@@ -20,24 +35,30 @@ impl Binder<'_> {
         self.need_on(object, privilege, Part::Whole)
     }
 
-    /// Stored text reads with its owner's rights, but calls routines with its user's.
+    /// A view reads with its owner's rights, but calls routines with its user's.
     pub(super) fn need_on(&mut self, object: Object, privilege: Privilege, part: Part) {
         let (need, rights) = (Need { object, privilege, part }, &mut self.uses.rights);
-        if !self.is_in_view {
+        let is_call = privilege == Privilege::Execute;
+        if self.is_in_view {
+            self.stored.names_a_relation |= !is_call;
+        } else {
             rights.needs.extend(self.catalog.usage_for(need.object.name()));
         }
-        if !self.is_in_view || privilege == Privilege::Execute {
-            return rights.needs.push(need);
-        }
-        self.has_lent_rights = true;
-        if !self.catalog.rights_of_owner(self.view_owner.as_deref()).cover(
-            &need.object,
-            privilege,
-            part,
-        ) {
+        let lent = match &self.lender {
+            // No rights reach it.
+            _ if self.catalog.is_of_another_session(need.object.name()) => {
+                rights.forbidden.get_or_insert(need.object);
+                return;
+            }
+            _ if is_call => return rights.needs.push(need),
+            Lender::Nobody => return rights.needs.push(need),
+            Lender::Role(owner) => self.catalog.rights_of_owner(Some(owner)),
+            Lender::Administrator => Rights::All,
+        };
+        if !lent.cover(&need.object, privilege, part) {
             rights.forbidden.get_or_insert_with(|| need.object.clone());
         }
-        if let Some(owner) = &self.view_owner {
+        if let Lender::Role(owner) = &self.lender {
             rights.lent.push((owner.clone(), need));
         }
     }

@@ -299,7 +299,7 @@ impl Binder<'_> {
         if pads || self.count_parts(0).is_err() {
             return None;
         }
-        // Stored text is the administrator's, and its literals must all be read now.
+        // The literals of stored text must all be read now.
         let context = &self.literal_reading().context();
         let folded = if self.is_in_view {
             fold(expression, context)?

@@ -7,7 +7,7 @@ use conclave_value::{Cast, Coercion, Context, DeclaredType, Modifier, Result, Va
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Check, Column, Formula, NEW_OID, Object, Oid};
-use crate::bind::bind_formula;
+use crate::bind::FormulaBinder;
 use crate::stop::{error, fail};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,16 +43,23 @@ impl Domain {
         }
     }
 
+    pub fn weight_of_formulas(&self) -> usize {
+        self.checks.iter().map(|it| it.condition.weight).sum()
+    }
+
+    /// For a check that is to be added.
     pub fn formula(&self, text: &str, context: &Context) -> Result<Formula> {
-        let columns = vec![(Self::VALUE.to_owned(), 0)];
-        let (bound, _) = bind_formula(&[self.column()], text, &columns, true, context)?;
-        Ok(Formula { text: text.to_owned(), columns, bound, reading: context.reading })
+        let (columns, names) = ([self.column()], vec![(Self::VALUE.to_owned(), 0)]);
+        let mut binder = FormulaBinder::beside(&columns, self.weight_of_formulas());
+        Ok(binder.bind(text, names, true, context)?.0)
     }
 
     pub(super) fn bind_formulas(&mut self) -> Result<()> {
-        for position in 0..self.checks.len() {
-            let Formula { text, reading, .. } = &self.checks[position].condition;
-            self.checks[position].condition = self.formula(text, &reading.context())?;
+        let columns = [self.column()];
+        let mut binder = FormulaBinder::of_stored(&columns);
+        for Check { condition, .. } in &mut self.checks {
+            let names = vec![(Self::VALUE.to_owned(), 0)];
+            *condition = binder.bind(&condition.text, names, true, &condition.reading.context())?.0;
         }
         Ok(())
     }

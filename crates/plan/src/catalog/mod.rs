@@ -25,6 +25,7 @@ mod table;
 mod table_locks;
 mod versions;
 mod vintage;
+mod weight;
 
 use std::sync::Arc;
 
@@ -62,6 +63,7 @@ pub use vintage::Vintage;
 pub(crate) use vintage::{added_at, relation_added_at};
 
 use self::versions::{Topic, Versions};
+use crate::memory::{Payer, Reservation};
 use crate::routine::Program;
 use crate::stop::fail;
 use crate::system::Description;
@@ -620,6 +622,22 @@ impl Catalog {
             }
         }
         self.compile(compiled).map(|program| LentProgram(Guard::from_inner(Some(program))))
+    }
+
+    /// The first role that uses a large program of a role's pays for it, for as long as it is kept. If it cannot, the
+    /// program is not kept.
+    #[cold]
+    pub fn pay_for_program(&self, id: RoutineId, program: &Program, payer: &impl Payer) {
+        let Some(compiled) = self.contents.routines.get(&id) else { return };
+        let grants = match &compiled.subject {
+            Subject::Routine(routine) => &routine.grants,
+            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.grants,
+        };
+        let is_due = payer.role().is_some() && grants.owner_in_charge().is_some();
+        match is_due.then(|| Reservation::for_statement(program.memory_bytes, payer)).transpose() {
+            Ok(payment) => _ = program.payment.set(payment),
+            Err(_) => compiled.programs.iter().for_each(|kept| kept.store(None)),
+        }
     }
 
     #[cold]

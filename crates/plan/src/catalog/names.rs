@@ -167,13 +167,18 @@ impl Catalog {
     }
 
     /// Only its own session may use a temporary object.
-    pub(crate) fn require_own(&self, key: &str) -> Result<()> {
-        match schema_of(key).filter(|schema| is_temporary(schema)) {
-            Some(schema) if self.temporary_schema() != Some(schema) => {
-                fail!(FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions")
-            }
-            _ => Ok(()),
+    #[inline]
+    pub fn is_of_another_session(&self, key: &str) -> bool {
+        is_temporary(key)
+            && schema_of(key).is_some_and(|schema| self.temporary_schema() != Some(schema))
+    }
+
+    #[inline]
+    pub fn require_own(&self, key: &str) -> Result<()> {
+        if self.is_of_another_session(key) {
+            fail!(FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions")
         }
+        Ok(())
     }
 
     fn resolve_as<'n>(

@@ -247,14 +247,18 @@ impl<'c> Rights<'c> {
         Ok(())
     }
 
+    /// Whether a message may show them any of the table's values.
+    pub fn may_read(self, catalog: &Catalog, table: &Table) -> bool {
+        !self.are_limited()
+            || (self.allow(&table.grants, Privilege::Select)
+                && !table.has_row_security
+                && self.cover_all(catalog.usage_for(&table.name).as_slice()))
+    }
+
     /// Takes the values out of a violated constraint's error, unless the role could select them.
     pub fn redact(self, catalog: &Catalog, error: &mut SqlError) {
         let Some(oid) = error.table_oid.filter(|_| self.are_limited()) else { return };
-        let may_read = |table: &Table| {
-            self.allow(&table.grants, Privilege::Select)
-                && !table.has_row_security
-                && self.cover_all(catalog.usage_for(&table.name).as_slice())
-        };
+        let may_read = |table: &Table| self.may_read(catalog, table);
         let is_readable = matches!(catalog.owner_of(oid), Some(Object::Table(table)) if {
             let mut keys = table.foreign_keys.iter();
             let key = keys.find(|key| error.constraint.as_ref() == Some(&key.name));

@@ -1,12 +1,11 @@
-//! Roles, the groups that they are in, and how much of the catalog each takes.
+//! Roles, and the groups that they are in.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use conclave_types::codec;
 use conclave_value::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Contents, Grants, Object, Oid, Securable};
+use super::{Catalog, Object, Oid};
 use crate::stop::fail;
 
 /// Of one role, also through other groups. A statement may have to look for a privilege in each.
@@ -90,45 +89,5 @@ impl Catalog {
 
     pub fn roles(&self) -> impl Iterator<Item = &std::sync::Arc<Role>> {
         self.objects().filter_map(|it| if let Object::Role(role) = it { Some(role) } else { None })
-    }
-
-    /// Roughly how much of the catalog the objects take that the role is in charge of.
-    pub fn bytes_of(&self, role: &str) -> usize {
-        self.contents.bytes_by_role.get(role).copied().unwrap_or_default()
-    }
-}
-
-impl Object {
-    /// A role's type may be no larger, since each counts as so much.
-    pub const TYPE_BYTES_MAX: usize = 32 << 10;
-    /// What indexes an object in memory, beside its definition.
-    const OVERHEAD_BYTES: usize = 1 << 10;
-
-    pub fn stored_bytes(&self) -> usize {
-        let columns = self.grants().map_or(0, |it| codec::encode(&it.columns).len());
-        codec::encode(self).len() + columns
-    }
-
-    /// The role against whose quota it counts, and as how much.
-    fn charge(&self) -> Option<(&str, usize)> {
-        let role = match self {
-            Self::Comment(comment) => comment.author.as_deref(),
-            _ => self.grants().and_then(Grants::owner_in_charge),
-        }?;
-        let is_of_type = matches!(self, Self::Acl(it) if matches!(it.on, Securable::Type(_)));
-        let trees = if let Self::Table(table) = self { table.trees().count() } else { 0 };
-        let bytes = if is_of_type { Self::TYPE_BYTES_MAX } else { self.stored_bytes() };
-        Some((role, bytes + (1 + trees) * Self::OVERHEAD_BYTES))
-    }
-}
-
-impl Contents {
-    pub(super) fn account_for(&mut self, object: &Object, is_entered: bool) {
-        let Some((role, bytes)) = object.charge() else { return };
-        let before = self.bytes_by_role.get(role).copied().unwrap_or_default();
-        match if is_entered { before + bytes } else { before.saturating_sub(bytes) } {
-            0 => _ = self.bytes_by_role.remove_mut(role),
-            after => self.bytes_by_role.insert_mut(role.to_owned(), after),
-        }
     }
 }

@@ -40,6 +40,8 @@ const VOID_TABLE_LOCKS: &[u8] = &[OBJECT_PREFIX, 3];
 /// An instance that is further behind reads the whole catalog.
 const LOGGED_CHANGES: u64 = 1 << 14;
 const BATCH_ROWS: usize = 256;
+/// Of one that is written. Any that is stored can be read.
+const OBJECT_BYTES_MAX: usize = 32 << 20;
 
 pub fn object_key(key: &ObjectKey) -> Vec<u8> {
     let mut stored = vec![if key.is_transient() { TRANSIENT_PREFIX } else { OBJECT_PREFIX }];
@@ -337,6 +339,10 @@ pub async fn write_change(
     // Its number follows this catalog's, so nothing may have come between: not even a table lock.
     catalog.note_any_change();
     if let Edit::Put(object) = &mut edit {
+        // A type is encoded whole at each use, so a short text can stand for gigabytes.
+        if codec::length_within(object, OBJECT_BYTES_MAX).is_none() {
+            fail!(PROGRAM_LIMIT_EXCEEDED, "the definition of {} is too large", object.title());
+        }
         if let Object::Table(table) = object {
             catalog.settle_publishing(Arc::make_mut(table))?;
         }

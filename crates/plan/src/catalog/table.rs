@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::layout::{TypedRow, encode_columns};
 use super::{Catalog, Grants, Index, NEW_OID, Oid, Retention, RoutineId, beside};
-use crate::bind::{Binder, bind_formula};
+use crate::bind::{Binder, FormulaBinder};
 use crate::plan::Expression;
 use crate::stop::{error, fail};
 
@@ -137,11 +137,15 @@ pub struct Formula {
     /// That of the level at which it was loaded. A new one means the same under all.
     #[serde(skip)]
     pub reading: Reading,
+    /// What it costs an instance to bind and keep, in bytes.
+    #[serde(skip)]
+    pub weight: usize,
 }
 
 impl PartialEq for Formula {
     fn eq(&self, other: &Self) -> bool {
-        (&self.text, &self.columns, &self.bound) == (&other.text, &other.columns, &other.bound)
+        (&self.text, &self.columns, &self.bound, self.reading)
+            == (&other.text, &other.columns, &other.bound, other.reading)
     }
 }
 
@@ -548,12 +552,20 @@ impl Table {
         }
     }
 
+    /// That of its checks, indexes and generated columns.
+    pub fn weight_of_formulas(&self) -> usize {
+        let parts = self.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+        let generated = self.columns.iter().filter_map(Column::formula);
+        let all = self.checks.iter().map(|it| &it.condition).chain(parts).chain(generated);
+        all.map(|it| it.weight).sum()
+    }
+
     pub fn bind_formulas(&mut self) -> Result<()> {
         let columns = self.columns.clone();
-        let bind = |formula: &mut Formula, is_condition| -> Result<()> {
-            let (text, names) = (&formula.text, &formula.columns);
-            formula.bound =
-                bind_formula(&columns, text, names, is_condition, &formula.reading.context())?.0;
+        let mut binder = FormulaBinder::of_stored(&columns);
+        let mut bind = |formula: &mut Formula, is_condition| -> Result<()> {
+            let (text, names) = (&formula.text, formula.columns.clone());
+            *formula = binder.bind(text, names, is_condition, &formula.reading.context())?.0;
             Ok(())
         };
         self.checks.iter_mut().try_for_each(|check| bind(&mut check.condition, true))?;

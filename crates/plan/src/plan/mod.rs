@@ -167,15 +167,21 @@ pub struct UsedSequences {
 pub struct NeededRights {
     /// What a role must have been granted.
     pub needs: Vec<Need>,
-    /// What a view reads that its owner may not.
+    /// What a view reads that its owner may not, or what is another session's.
     pub forbidden: Option<Object>,
     /// What views need of the grants of their owners, unless that is the administrator.
     pub lent: Vec<(String, Need)>,
 }
 
+impl NeededRights {
+    pub fn is_empty(&self) -> bool {
+        self.needs.is_empty() && self.forbidden.is_none() && self.lent.is_empty()
+    }
+}
+
 impl Uses {
     pub fn is_empty(&self) -> bool {
-        self.rights.needs.is_empty() && !self.has_subqueries
+        self.rights.is_empty() && !self.has_subqueries
     }
 
     pub fn has_moments(&self) -> bool {

@@ -130,10 +130,13 @@ pub(super) struct Describer<'a> {
 }
 
 impl Describer<'_> {
-    pub(crate) fn walk(&mut self) -> Result<()> {
+    /// After each object, `pay` is told how many bytes the rows take.
+    pub(crate) fn walk(&mut self, pay: &mut dyn FnMut(usize) -> Result<()>) -> Result<()> {
         self.built_in();
         self.public_schema();
-        self.catalog.objects().try_for_each(|object| self.object(object))
+        self.catalog
+            .objects()
+            .try_for_each(|it| self.object(it).and_then(|()| pay(self.rows.bytes)))
     }
 
     /// For a table with keys, whose built-in rows are the same in every catalog.

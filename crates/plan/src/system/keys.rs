@@ -10,6 +10,7 @@ use conclave_value::{Function, Value, fuel};
 use super::describe::Describer;
 use super::{Rows, SessionView, SystemTable};
 use crate::catalog::{Catalog, EXTENSIONS, Object, ObjectKey, Oid};
+use crate::memory::Charge;
 use crate::stop::Flow;
 
 /// How the value of a column leads to the objects whose rows have it.
@@ -118,6 +119,7 @@ impl SystemTable {
         session: &dyn SessionView,
         earlier: Option<&Catalog>,
         Sought { column, values, like }: Sought,
+        charge: &mut Charge,
     ) -> Flow<Value> {
         self.note_reading(session);
         let catalog = &earlier.unwrap_or(session.catalog()).ignoring_absences();
@@ -155,7 +157,7 @@ impl SystemTable {
         }
         let mut lists = Vec::new();
         if sources.is_everything {
-            lists.push(self.read(session, earlier)?);
+            lists.push(self.read(session, earlier, charge)?);
         } else {
             let describer = || Describer {
                 catalog,
@@ -169,8 +171,8 @@ impl SystemTable {
                 );
             }
             for (key, object) in sources.objects {
-                let make = || describer().rows_of(object);
-                lists.push(description.rows((self.name, Some(key)), make)?);
+                let (key, payer) = ((self.name, Some(key)), (session, &mut *charge));
+                lists.push(description.rows(key, payer, |_| describer().rows_of(object))?);
             }
         }
         let rows = lists.iter().flat_map(|it| it.items().unwrap_or_default());

@@ -7,6 +7,7 @@ mod access;
 mod conclave;
 mod deparse;
 mod describe;
+mod description;
 mod functions;
 mod inquiries;
 mod keys;
@@ -14,8 +15,7 @@ mod lookup;
 mod parts;
 mod sizes;
 
-use std::collections::BTreeMap;
-use std::sync::{LazyLock, Mutex, OnceLock};
+use std::sync::{LazyLock, OnceLock};
 
 use conclave_syntax::ast;
 use conclave_value::{Context, DeclaredType, Modifier, Type, Value};
@@ -23,15 +23,17 @@ use conclave_value::{Context, DeclaredType, Modifier, Type, Value};
 pub use self::conclave::view;
 pub use self::deparse::{default as default_text, formula as formula_text};
 use self::describe::Describer;
+pub use self::description::Description;
 #[cfg(test)]
 pub(crate) use self::functions::function_count;
 pub use self::functions::{SystemFunction, cast_to, function, row_type_of};
 pub use self::keys::{KeyKind, Sought};
 pub use self::parts::constraints;
 pub use self::sizes::Size;
-use crate::catalog::{Catalog, Class, MAINTENANCE_DATABASE, ObjectKey, Oid, Rights, Securable};
+use crate::catalog::{Catalog, Class, MAINTENANCE_DATABASE, Object, Oid, Rights, Securable, Table};
 use crate::configuration::Configuration;
-use crate::stop::{Flow, fail};
+use crate::memory::Charge;
+use crate::stop::Flow;
 
 pub const PUBLIC_OID: Oid = 2200;
 pub const ADMINISTRATOR_OID: Oid = 10;
@@ -46,6 +48,10 @@ pub trait SessionView {
     fn context(&self) -> &Context;
     fn rights(&self) -> Rights<'_>;
     fn administrator(&self) -> &str;
+    /// The role whose memory it uses. Absent for the administrator.
+    fn payer(&self) -> Option<Oid>;
+    /// See [`Charge::resize_for_role`].
+    fn pay(&self, charge: &mut Charge, bytes: usize) -> conclave_value::Result<()>;
     fn trigger_depth(&self) -> usize;
     fn is_in_recovery(&self) -> bool;
     /// The name of the sequence that a column owns, or null.
@@ -65,31 +71,6 @@ pub fn identify(
     lookup::Lookup { catalog, administrator: "" }.find(kind, text)
 }
 
-/// The rows of the system tables that have been read, for one catalog.
-#[derive(Default)]
-pub struct Description(Mutex<BTreeMap<Described, Value>>);
-
-/// A table's name, and an object if it is only that one's rows.
-type Described = (&'static str, Option<ObjectKey>);
-
-impl Description {
-    fn rows(
-        &self,
-        key: Described,
-        make: impl FnOnce() -> conclave_value::Result<Value>,
-    ) -> Flow<Value> {
-        let made = || self.0.lock().expect("nothing panics while it is held");
-        if let Some(rows) = made().get(&key) {
-            return Ok(rows.clone());
-        }
-        let rows = make()?;
-        // What was stopped must not be kept.
-        conclave_value::fuel::burn(0)?;
-        made().insert(key, rows.clone());
-        Ok(rows)
-    }
-}
-
 pub struct SystemRelation {
     pub schema: &'static str,
     pub name: &'static str,
@@ -98,6 +79,15 @@ pub struct SystemRelation {
 }
 
 impl SystemRelation {
+    /// If not everyone may read it: a table in its name, on which nobody has been granted anything.
+    pub(crate) fn guard(&self) -> Option<Object> {
+        (self.name == "pg_authid").then(|| {
+            let mut table = Table::new(self.name.to_owned(), Default::default());
+            table.oid = self.oid;
+            Object::Table(table.into())
+        })
+    }
+
     /// Whether PostgreSQL's has more columns.
     pub(crate) fn is_abridged(&self) -> bool {
         const NAMES: &str = "domains routines schemata sequences table_constraints triggers views \
@@ -199,8 +189,13 @@ impl SystemTable {
             || self.name.starts_with("pg_stat_statements")
     }
 
-    /// An array with an array for each row, for a table that is not of sessions.
-    pub fn read(&self, session: &dyn SessionView, earlier: Option<&Catalog>) -> Flow<Value> {
+    /// An array with an array for each row, for a table that is not of sessions. What is made only for the caller is added to `charge`.
+    pub fn read(
+        &self,
+        session: &dyn SessionView,
+        earlier: Option<&Catalog>,
+        charge: &mut Charge,
+    ) -> Flow<Value> {
         assert!(!self.is_of_sessions(), "its rows come from a survey of the cluster");
         let mut rows = Rows::of(self);
         match self.name {
@@ -228,10 +223,7 @@ impl SystemTable {
                     add!(rows, name: name, setting: setting);
                 }
             }
-            "pg_authid" if session.rights().are_limited() => {
-                fail!(INSUFFICIENT_PRIVILEGE, "permission denied for table pg_authid")
-            }
-            _ => return self.describe(session, earlier.unwrap_or(session.catalog()), rows),
+            _ => return self.describe(session, earlier.unwrap_or(session.catalog()), charge),
         }
         Ok(rows.into_value())
     }
@@ -250,14 +242,19 @@ impl SystemTable {
         }
     }
 
-    fn describe(&self, session: &dyn SessionView, catalog: &Catalog, rows: Rows) -> Flow<Value> {
+    fn describe(
+        &self,
+        session: &dyn SessionView,
+        catalog: &Catalog,
+        charge: &mut Charge,
+    ) -> Flow<Value> {
         self.note_reading(session);
-        catalog.description().rows((self.name, None), || {
-            let administrator = session.administrator();
+        Ok(catalog.description().rows((self.name, None), (session, charge), |pay| {
+            let (administrator, rows) = (session.administrator(), Rows::of(self));
             let mut describer =
                 Describer { catalog: &catalog.ignoring_absences(), administrator, rows };
-            describer.walk().map(|()| describer.rows.into_value())
-        })
+            describer.walk(pay).map(|()| describer.rows.into_value())
+        })?)
     }
 }
 
@@ -265,11 +262,12 @@ impl SystemTable {
 pub struct Rows<'t> {
     table: &'t SystemTable,
     rows: Vec<Value>,
+    bytes: usize,
 }
 
 impl<'t> Rows<'t> {
     pub fn of(table: &'t SystemTable) -> Self {
-        Self { table, rows: Vec::new() }
+        Self { table, rows: Vec::new(), bytes: 0 }
     }
 
     /// An array with an array for each row.
@@ -283,7 +281,9 @@ impl<'t> Rows<'t> {
         for (name, value) in given {
             row[columns.iter().position(|it| it.name == name).expect("it is declared")] = value;
         }
-        self.rows.push(Value::list(row));
+        let row = Value::list(row);
+        self.bytes += row.memory_size();
+        self.rows.push(row);
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Inbox {
     pub status: Option<TransactionStatus>,
     pub flushes: usize,
     pub notices: usize,
+    /// Those of them that are warnings.
+    pub warnings: usize,
     /// How many `ParseComplete` and `RowDescription` there have been.
     pub parsed: usize,
     pub described: usize,
@@ -64,7 +66,10 @@ impl Client for Inbox {
                 self.sources.clear();
             }
             Response::CopyIn { .. } => self.cancels_copy.iter().for_each(Canceller::cancel),
-            Response::Notice(..) => self.notices += 1,
+            Response::Notice(severity, ..) => {
+                self.notices += 1;
+                self.warnings += usize::from(matches!(severity, Severity::Warning));
+            }
             Response::Notification { payload, .. } => self.heard.push(payload.to_owned()),
             Response::Error(error) => {
                 assert_eq!(

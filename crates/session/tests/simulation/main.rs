@@ -12,6 +12,8 @@ mod check;
 mod connection;
 mod cursors;
 mod deferred_inserts;
+mod every_place;
+mod guards;
 mod identities;
 mod intents;
 mod interruptions;
@@ -57,6 +59,7 @@ mod statistics;
 mod stored_types;
 mod transactions;
 mod waits;
+mod weights;
 mod workers;
 
 use conclave_routing::Router;

@@ -16,12 +16,12 @@ const LEDGER: &str = "CREATE USER app PASSWORD 'x'; CREATE SCHEMA own AUTHORIZAT
     CREATE PROCEDURE post(x bigint) LANGUAGE sql AS 'UPDATE accounts SET n = n + abs(x) * sign(x)';
     CREATE PROCEDURE settle(x int) LANGUAGE plpgsql SECURITY DEFINER AS 'DECLARE a amount := x; BEGIN CALL post(a); END'";
 
-async fn log_in(cluster: &Cluster<Engine>, node: u16, role: &str) -> Connection {
+pub async fn log_in(cluster: &Cluster<Engine>, node: u16, role: &str) -> Connection {
     Connection::new(cluster.next_life(node).await.layers, role, false)
 }
 
 /// The administrator, who has made the ledger, and the role `app` on another instance.
-async fn with_ledger(world: &World) -> (Cluster<Engine>, Connection, Connection) {
+pub async fn with_ledger(world: &World) -> (Cluster<Engine>, Connection, Connection) {
     let cluster = start(world, 2).await;
     let mut administrator = connect(&cluster, 1).await;
     administrator.run(LEDGER).await;

@@ -1,0 +1,168 @@
+//! A definition is charged for what every instance builds of it, before that is built.
+
+use conclave_session::{Engine, Settings};
+use conclave_simulator::{World, simulate};
+use conclave_transaction::testing::{self, Cluster};
+
+use crate::connect;
+use crate::owners::{log_in, with_ledger};
+
+async fn start_with_little_memory(world: &World) -> Cluster<Engine> {
+    let open = async |runtime, database| {
+        let settings = Settings { client_memory_bytes: 32 << 20, ..Settings::default() };
+        conclave_session::start(runtime, conclave_routing::Router::small(&database), settings)
+    };
+    let cluster = testing::start(world, 1, Default::default(), open).await;
+    cluster.whole().await;
+    cluster
+}
+
+fn list(count: usize, item: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..count).map(item)).join(", ")
+}
+
+/// Each level doubles what is bound of it.
+fn nested(core: &str, depth: usize) -> String {
+    (0..depth).fold(core.to_owned(), |inner, _| format!("({inner} BETWEEN false AND {core})"))
+}
+
+#[test]
+fn a_short_formula_cannot_stand_for_much_memory() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
+        app.run("CREATE TABLE own.t (a bool)").await;
+        let (of_column, of_value) = (nested("a", 13), nested("VALUE", 13));
+        for text in [
+            format!("CREATE TEMP TABLE u (a bool CHECK {of_column})"),
+            format!("ALTER TABLE own.t ADD CHECK {of_column}"),
+            format!("ALTER TABLE own.t ADD CHECK {}", nested("true", 13)),
+            format!("ALTER TABLE own.t ADD b bool GENERATED ALWAYS AS ({of_column}) STORED"),
+            format!("CREATE INDEX ON own.t (a) WHERE {of_column}"),
+            format!("CREATE DOMAIN own.d AS bool CHECK {of_value}"),
+        ] {
+            assert_eq!(app.refusal(&text).await, "53400", "{text}");
+        }
+        // Nobody may have more than that built, in one formula or in many.
+        let many = list(40, |_| format!("CHECK {}", nested("a", 10)));
+        for checks in [format!("CHECK {}", nested("a", 16)), many] {
+            let text = format!("CREATE TABLE u (a bool, {checks})");
+            assert_eq!(administrator.refusal(&text).await, "54000");
+        }
+    });
+}
+
+#[test]
+fn a_roles_quota_counts_its_columns_and_its_formulas() {
+    let (columns, check) = (list(1600, |n| format!("c{n} int")), nested("VALUE", 11));
+    let definitions =
+        [format!("TABLE own.t# ({columns})"), format!("DOMAIN own.d# AS bool CHECK {check}")];
+    for definition in &definitions {
+        simulate(0..1, async |world| {
+            let (_cluster, _administrator, mut app) = with_ledger(&world).await;
+            let mut count = 0;
+            let refusal = loop {
+                let text = format!("CREATE {}", definition.replace('#', &count.to_string()));
+                match app.query(&text).await {
+                    Ok(_) if count < 100 => count += 1,
+                    outcome => break outcome,
+                }
+            };
+            assert_eq!((refusal, count > 10), (Err("53400".to_owned()), true), "{count}");
+        });
+    }
+}
+
+#[test]
+fn the_limits_leave_room_for_real_schemas() {
+    simulate(0..1, async |world| {
+        let (_cluster, _administrator, mut app) = with_ledger(&world).await;
+        let codes = list(2000, |n| format!("'C{n}'"));
+        app.run(&format!("CREATE DOMAIN own.code AS varchar(8) CHECK (VALUE IN ({codes}))")).await;
+        let checked = list(400, |n| {
+            format!("c{n} int CHECK (c{n} BETWEEN 0 AND 100 OR c{n} IN (-1, -2, -3))")
+        });
+        app.run(&format!(
+            "CREATE TABLE own.wide (code own.code CHECK (code IN ({codes})), {checked})"
+        ))
+        .await;
+        app.run(&format!("CREATE TYPE own.wider AS ({})", list(1600, |n| format!("f{n} int"))))
+            .await;
+    });
+}
+
+#[test]
+fn a_definition_that_repeats_a_large_type_is_refused_before_it_is_encoded() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
+        let fields = |count, base: &str| list(count, |n| format!("f{n} {base}"));
+        administrator.run(&format!("CREATE TYPE wide AS ({})", fields(1600, "int"))).await;
+        let interned = conclave_value::UserType::interned_bytes;
+        let (too_many, wider) = (fields(20_000, "wide"), fields(1600, "wide"));
+        assert_eq!(app.refusal(&format!("CREATE TYPE own.t AS ({too_many})")).await, "54011");
+        let routine = format!("CREATE PROCEDURE own.p({too_many}) LANGUAGE plpgsql AS 'BEGIN END'");
+        assert_eq!(app.refusal(&routine).await, "54023");
+        let before = interned();
+        let labels = list(100_000, |n| format!("'{n}'"));
+        assert_eq!(app.refusal(&format!("CREATE TYPE own.t AS ENUM ({labels})")).await, "53400");
+        assert_eq!(app.refusal(&format!("CREATE TYPE own.t AS ({wider})")).await, "53400");
+        // Other tests of this process may have defined some meanwhile.
+        assert!(interned() - before < 8 << 20);
+        administrator.run(&format!("CREATE TYPE wider AS ({})", fields(20, "wide"))).await;
+        let table = format!("CREATE TABLE own.t ({})", fields(1600, "wider"));
+        assert_eq!(app.refusal(&table).await, "54000");
+        assert!(app.inbox.tags[0].contains("is too large"), "{:?}", app.inbox.tags);
+    });
+}
+
+#[test]
+fn a_listing_of_the_catalog_is_paid_for_as_long_as_it_is_kept() {
+    simulate(0..1, async |world| {
+        let cluster = start_with_little_memory(&world).await;
+        let mut administrator = connect(&cluster, 1).await;
+        let columns = list(1600, |n| format!("c{n} int"));
+        let make = |n| format!("CREATE TABLE t{n} ({columns});");
+        administrator
+            .run(&format!("CREATE USER app; {}", String::from_iter((0..4).map(make))))
+            .await;
+        let whole = "SELECT count(*) > 6400 FROM pg_attribute";
+        let by_keys = "SELECT count(*) = 6400 FROM pg_attribute
+            WHERE attrelid IN ('t0'::regclass, 't1'::regclass, 't2'::regclass, 't3'::regclass)";
+        for listing in [whole, by_keys] {
+            let (mut sessions, mut outcomes) = (Vec::new(), Vec::new());
+            for _ in 0..8 {
+                let mut app = log_in(&cluster, 1, "app").await;
+                outcomes
+                    .push(app.query(&format!("BEGIN; CREATE TEMP TABLE own (); {listing}")).await);
+                sessions.push(app);
+            }
+            assert_eq!(outcomes[0], Ok(vec!["t".to_owned()]));
+            assert_eq!(outcomes[7], Err("53200".to_owned()));
+            for app in &mut sessions {
+                app.run("ROLLBACK").await;
+            }
+        }
+        // Those who share a catalog share its listings.
+        for _ in 0..8 {
+            assert_eq!(log_in(&cluster, 1, "app").await.run(whole).await, "t");
+        }
+    });
+}
+
+#[test]
+fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
+    simulate(0..1, async |world| {
+        let cluster = start_with_little_memory(&world).await;
+        connect(&cluster, 1).await.run("CREATE USER app").await;
+        let (mut app, body) = (log_in(&cluster, 1, "app").await, nested("a", 10));
+        let large =
+            "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 6000)";
+        app.run(large).await;
+        for n in 0..8 {
+            app.run(&format!("CREATE FUNCTION pg_temp.f{n}(a bool) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN {body}; END'")).await;
+            _ = app.query(&format!("SELECT pg_temp.f{n}(true)")).await;
+        }
+        assert_eq!(app.refusal(large).await, "53200");
+        app.run("DISCARD ALL").await;
+        app.run(large).await;
+    });
+}
