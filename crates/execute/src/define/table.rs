@@ -12,7 +12,7 @@ use conclave_plan::stop::{Flow, error, fail, unsupported};
 use conclave_syntax::ast;
 use conclave_syntax::ast::{ConstraintKind, Privilege, ReferentialAction};
 use conclave_transaction::Allowance;
-use conclave_value::{Collation, Context, DeclaredType, Result, SqlError, SqlState, Type, Value};
+use conclave_value::{Collation, Context, DeclaredType, Result, SqlState, Type, Value};
 
 use super::{Definer, invent_name};
 use crate::executor::{Frame, RowStore};

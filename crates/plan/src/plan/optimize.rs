@@ -87,7 +87,10 @@ pub fn prune(node: &mut Node, is_used: &dyn Fn(Slot) -> bool) {
     if let Node::Project { assignments, .. } = node {
         let is_witness =
             |value: &Expression| value.base() == Type::Void && value.as_constant().is_some();
-        assignments.retain(|(slot, value)| !is_witness(value) || is_used(*slot));
+        // The size of a table in `pg_class` takes a sample of its rows.
+        let is_size = |value: &Expression| matches!(&value.operation, Operation::Task(task) if matches!(**task, Task::Size(_)));
+        assignments
+            .retain(|(slot, value)| is_used(*slot) || !(is_witness(value) || is_size(value)));
     }
     node.inputs_mut().into_iter().for_each(|input| prune(input, is_used));
 }

@@ -1,7 +1,9 @@
 //! The rows of the system tables. One walk of the catalog serves for any of them.
 
+use std::sync::LazyLock;
+
 use conclave_syntax::ast::{ReferentialAction, schema_of, unqualified};
-use conclave_value::{Collation, Context, DeclaredType, Result, Type, Value};
+use conclave_value::{Collation, Context, DeclaredType, Result, Shape, Type, UserType, Value};
 
 use super::parts::{Constraint, Kind, constraints, indexes};
 use super::{ADMINISTRATOR_OID, Definition, PUBLIC_OID, RELATIONS, Rows, deparse, oid_of};
@@ -22,6 +24,10 @@ const BTREE: Oid = 403;
 const GIN: Oid = 2742;
 const DEFAULT_COLLATION: Oid = 100;
 const C_COLLATION: Oid = 950;
+
+/// Stands for the type of any table's rows.
+static ANY_ROW: LazyLock<Type> =
+    LazyLock::new(|| UserType::new(1, "", Shape::Row(Vec::new())).intern());
 
 /// Adds a row to a table, if that is the one being made.
 macro_rules! put {
@@ -293,10 +299,19 @@ impl Describer<'_> {
                 }
             }
         }
-        if self.rows.table.name == "pg_type"
-            && let Some(base) = object.own_type()
-        {
-            self.type_and_array(base, self.namespace(key), self.owner_of(object));
+        if self.rows.table.name == "pg_type" {
+            let (namespace, owner) = (|| self.namespace(key), || self.owner_of(object));
+            match object {
+                Object::Type(base) => self.type_and_array(*base, namespace(), owner()),
+                // A row's own type would be interned for good, and temporary tables never stop coming.
+                Object::Table(_) | Object::View(_) => self.named_type(
+                    *ANY_ROW,
+                    (unqualified(key), Some(oid + 1)),
+                    namespace(),
+                    owner(),
+                ),
+                _ => {}
+            }
         }
         match object {
             Object::Table(table) => self.table(object, table)?,
@@ -342,16 +357,27 @@ impl Describer<'_> {
     }
 
     fn type_and_array(&mut self, element: Type, namespace: Oid, owner: Oid) {
-        let name = unqualified(element.internal_name());
+        self.named_type(element, (unqualified(element.internal_name()), None), namespace, owner)
+    }
+
+    /// One that is like `element`, but has this name. If it has an identifier of its own, its array has the next.
+    fn named_type(
+        &mut self,
+        element: Type,
+        (name, own): (&str, Option<Oid>),
+        namespace: Oid,
+        owner: Oid,
+    ) {
+        let oid_of = |base: Type| own.map_or(base.oid(), |own| own + Oid::from(base != element));
         for base in [element].into_iter().chain(element.array()) {
             let (is_array, category) = (base != element, category(base));
             let (input, oid) = if is_array { ARRAY_IN } else { ("-", 0) };
-            put!(self, pg_type, oid: base.oid(), typnamespace: namespace, typowner: owner, typlen: i32::from(base.size()),
+            put!(self, pg_type, oid: oid_of(base), typnamespace: namespace, typowner: owner, typlen: i32::from(base.size()),
                 typname: if is_array { array_name(name) } else { name.to_owned() },
                 typtype: if "CEP".contains(category) { category.to_lowercase() } else { "b".to_owned() },
                 typcategory: category, typbyval: (1..=8).contains(&base.size()), typdelim: ",",
-                typrelid: if category == "C" { base.oid() - 1 } else { 0 },
-                typelem: base.element().map_or(0, Type::oid), typarray: base.array().map_or(0, Type::oid),
+                typrelid: if category == "C" { oid_of(base) - 1 } else { 0 },
+                typelem: base.element().map_or(0, oid_of), typarray: base.array().map_or(0, oid_of),
                 typinput: Value::labeled(oid.into(), input), typstorage: storage(base),
                 typcollation: collation(base));
         }

@@ -191,3 +191,26 @@ fn a_sessions_temporary_objects_go_in_small_steps() {
         administrator.run("DROP SCHEMA own; DROP ROLE app").await;
     });
 }
+
+#[test]
+#[should_panic(expected = "the caller's trigger has run")]
+fn known_issue_a_routine_does_not_settle_for_its_callers_table() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
+        administrator
+            .run(
+                "CREATE PROCEDURE note() LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN CREATE TABLE IF NOT EXISTS notes (n int); INSERT INTO notes VALUES (1); END'",
+            )
+            .await;
+        app.run("SET search_path = own, public; CREATE TABLE notes (n int);
+            CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.accounts SET n = 7; RETURN NEW; END';
+            CREATE TRIGGER take BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION take()").await;
+        _ = app.query("CALL note()").await;
+        assert_eq!(
+            administrator.run("SELECT n FROM accounts").await,
+            "0",
+            "the caller's trigger has run"
+        );
+    });
+}

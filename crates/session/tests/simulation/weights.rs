@@ -166,3 +166,49 @@ fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
         app.run(large).await;
     });
 }
+
+#[test]
+fn a_listing_of_columns_samples_no_table() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut administrator, _) = with_ledger(&world).await;
+        let table = format!("CREATE TABLE t ({})", list(1000, |n| format!("c{n} int")));
+        administrator.run(&table).await;
+        let began = world.elapsed();
+        let listing =
+            "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'public'";
+        assert_eq!(administrator.run(listing).await, "1002");
+        let took = world.elapsed() - began;
+        assert!(took < std::time::Duration::from_millis(100), "{took:?}");
+        assert_eq!(
+            administrator.run("SELECT reltuples FROM pg_class WHERE relname = 'accounts'").await,
+            "1"
+        );
+    });
+}
+
+/// By how many bytes the types of the process grow while a role runs `query` on each of a hundred temporary tables.
+fn growth_of_types(query: &'static str) -> usize {
+    let before = conclave_value::UserType::interned_bytes();
+    simulate(0..1, async |world| {
+        let (_cluster, _administrator, mut app) = with_ledger(&world).await;
+        let columns = list(1600, |n| format!("c{n} int"));
+        for _ in 0..100 {
+            app.run(&format!("CREATE TEMP TABLE t ({columns}); {query}; DROP TABLE t")).await;
+        }
+    });
+    conclave_value::UserType::interned_bytes() - before
+}
+
+/// Other tests of this process may define some types meanwhile. These would take 20 MB.
+const TYPES_GROWTH_MAX: usize = 8 << 20;
+
+#[test]
+fn a_listing_of_types_keeps_nothing_of_a_temporary_table() {
+    assert!(growth_of_types("SELECT count(*) FROM pg_type") < TYPES_GROWTH_MAX);
+}
+
+#[test]
+#[should_panic(expected = "types are kept")]
+fn known_issue_the_row_type_of_a_dropped_table_is_freed() {
+    assert!(growth_of_types("SELECT NULL::t") < TYPES_GROWTH_MAX, "types are kept");
+}
