@@ -9,9 +9,11 @@ use conclave_routing::WarmSparePolicy;
 use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug_by, simulate};
 
+use crate::drains::{ask, connect};
 use crate::faults::Faults;
 use crate::run::{MILLISECOND, PATIENCE, SECOND, scenario_with};
 use crate::shape::Shape;
+use crate::stalls::hub_of;
 
 async fn hubs_are_struck(world: World) {
     let mut shape = Shape::draw(&world);
@@ -58,4 +60,29 @@ fn members_that_start_one_after_another_come_to_agree_on_the_hub() {
         world.within(3 * SECOND, agreement).await;
     })
     .assert_reached(&["placement: a member was referred to the hub"]);
+}
+
+/// As after a load, or a few reads, beside a failover in which nobody commits.
+#[test]
+fn an_idle_hub_keeps_its_role_beside_a_member_with_a_fuller_cache() {
+    simulate(0..2, |world| async move {
+        let mut settings = Settings::varied(&world, 8192);
+        settings.routing = conclave_routing::Settings::default();
+        settings.compaction = conclave_compaction::Settings::off();
+        let cluster = SimulatedCluster::start(&world, 3, 3, settings).await;
+        world.heal();
+        world.sleep(3 * SECOND).await;
+        let hub = hub_of(&cluster);
+        let mut connection = connect(&cluster, hub % 3 + 1).await.unwrap();
+        let mut run = async |sql: &str| assert_eq!(ask(&mut connection, sql).await.error, None);
+        run("CREATE TABLE notes (id int PRIMARY KEY, body text)").await;
+        for low in (0..14_000).step_by(100) {
+            let rows = format!("generate_series({low}, {low} + 99) n");
+            run(&format!("INSERT INTO notes SELECT n, repeat('x', 900) FROM {rows}")).await;
+        }
+        world.sleep(3 * SECOND).await;
+        let cached = |id| cluster.stack(id).unwrap().pages.statistics().cached_pages;
+        assert!(cached(hub % 3 + 1) > 3000.max(4 * cached(hub)), "the pages are at the hub");
+        assert_eq!(hub_of(&cluster), hub, "the hub has given its role away");
+    });
 }

@@ -13,7 +13,7 @@ use super::groups::Ties;
 use super::hot::HeatMap;
 use super::planner::{Planner, Scene};
 use super::routes::{Hub, Routes};
-use super::succession::{Succession, better_hub};
+use super::succession::Succession;
 use super::traffic::Demand;
 use crate::Settings;
 
@@ -57,7 +57,7 @@ pub(super) struct Load {
     /// To other caches, just after they had come. Pages that are left over from earlier work do not count: they
     /// leave one by one, for as long as their new home takes to need them.
     pub pages_out: u64,
-    /// At the end.
+    /// Always zero. A hub of release 0.6 or before would give its role to the member that has most.
     pub pages_cached: u64,
 }
 
@@ -70,7 +70,7 @@ impl Load {
             pages_read: pages.pages_read,
             pages_in: pages.transfers_in,
             pages_out: pages.contended_transfers_out,
-            pages_cached: pages.cached_pages,
+            pages_cached: 0,
         }
     }
 
@@ -163,11 +163,9 @@ impl Judge {
     ) -> (Routes, Option<Survey>) {
         let hub = last.hub.expect("only the hub judges");
         self.members.retain(|&member, _| view.contains(member));
-        let mut loads =
-            self.members.iter().map(|(&member, it)| (member, it.standing.load)).collect();
-        let heir =
-            quicker.or(better_hub(hub.member, &loads)).or_else(|| heir_on_a_whim(runtime, view));
+        let heir = quicker.or_else(|| heir_on_a_whim(runtime, view));
         if let Some(member) = heir.filter(|&heir| view.is_on_duty(heir)) {
+            tracing::info!(%member, "the hub hands its role to a member that reaches the disks far sooner");
             runtime.probe("placement: the hub handed its role on");
             let heir = Hub { precedence: hub.precedence - 1, member, ..hub };
             return (Routes { hub: Some(heir), map: last.map.clone(), ..Routes::default() }, None);
@@ -182,9 +180,10 @@ impl Judge {
             runtime.probe("placement: a tree was hot");
         }
         let mut routes = Routes { trees, ..last.clone() };
-        loads.retain(|&it, _| {
-            view.is_on_duty(it) && self.members[&it].reports >= REPORTS_OF_A_NEWCOMER
+        let settled = self.members.iter().filter(|&(&member, heard)| {
+            view.is_on_duty(member) && heard.reports >= REPORTS_OF_A_NEWCOMER
         });
+        let loads = settled.map(|(&member, heard)| (member, heard.standing.load)).collect();
         let has_same_members =
             std::mem::replace(&mut self.members_since, view.members_since) == view.members_since;
         let is_calm = has_same_members

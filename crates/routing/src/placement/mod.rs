@@ -14,7 +14,8 @@
 //! rows would otherwise wait for its log.
 //!
 //! Trees that outgrow their home's cache are no exception: the layer above moves their rows into runs.
-//! The hub keeps its role until it dies or drains, or hands it on while all is idle.
+//! The hub keeps its role until it dies or drains, or another member reaches the disks far sooner. Only a hub that
+//! nobody waits for gives way to that one, so the pages in use are never left behind.
 //!
 //! | module | runs on | idea |
 //! |---|---|---|
@@ -330,13 +331,8 @@ impl Placement {
             self.forest
                 .set_bystander(self.leaves.is_none() && self.sends_writes_away(&routes, &trees));
             let earlier = std::mem::replace(&mut total, Load::total(&database));
-            let mut load = total.since(earlier);
-            if self.far_quicker_member().is_some() {
-                // Its full cache would get it the hub's role back.
-                load.pages_cached = 0;
-            }
             let standing = Standing {
-                load,
+                load: total.since(earlier),
                 stands_in_for: self.play_warm_spare(&routes),
                 is_leaving: self.is_leaving.load(Relaxed),
                 is_recovering: self.forest.pages().statistics().is_recovering,

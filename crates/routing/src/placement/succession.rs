@@ -25,12 +25,6 @@ const LEAST_COMMITS_PER_SECOND: f64 = 500.0;
 /// More than this from disk means that the pages in use are not all cached.
 const MOST_PAGES_READ_PER_COMMIT: f64 = 0.1;
 
-/// In one interval, on one instance.
-const IDLE_TRANSACTIONS: u64 = 20;
-
-/// Fewer pages than this are moved in a moment.
-const PAGES_WORTH_FOLLOWING: u64 = 3_000;
-
 /// A new home has enough to do for this many intervals, without lending a warm spare its pages.
 const INTERVALS_OF_SETTLING: u32 = 12;
 
@@ -215,16 +209,6 @@ fn name_warm_spare(home: Member, backings: &mut BTreeMap<Member, Backing>, view:
         other.warm_spares.add(home);
     }
     named.into_iter().for_each(|member| backings.entry(home).or_default().warm_spares.add(member));
-}
-
-/// The member that had better be the hub, if all is idle and it is not: the one that has most of
-/// the cached pages, as after a bulk load. The traffic that follows will find them in place.
-pub(super) fn better_hub(hub: Member, loads: &BTreeMap<Member, Load>) -> Option<Member> {
-    let cached: u64 = loads.values().map(|load| load.pages_cached).sum();
-    let is_idle = loads.values().all(|load| load.commits + load.readers <= IDLE_TRANSACTIONS);
-    let (&fullest, load) = loads.iter().max_by_key(|(_, load)| load.pages_cached)?;
-    let has_most = load.pages_cached > cached * 3 / 4 && cached > PAGES_WORTH_FOLLOWING;
-    (is_idle && has_most && fullest != hub).then_some(fullest)
 }
 
 impl Placement {
