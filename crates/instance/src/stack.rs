@@ -69,7 +69,7 @@ impl Stack {
         };
         let database = Database::open(&runtime, &membership, &pages, &forest, settings.transaction);
         let batch_bytes = settings.stream.batch_bytes;
-        let stream = Stream::start(&database, settings.stream);
+        let stream = Stream::start(&database, settings.stream).await;
         let profiler = Profiler::new(&runtime);
         let router = Router::start(&database, &profiler, settings.routing);
         let engine = conclave_session::start(runtime.clone(), router.clone(), settings.sql);

@@ -100,7 +100,7 @@ pub use cache::entry::{CommitHeader, Entry, Tag, entries};
 pub use cache::hold::Hold;
 pub use cache::latch::{Peek, ReadLatch, WriteLatch};
 pub use cache::record::{Record, record_size};
-pub use clock::{Clock, Day, Position, Reading};
+pub use clock::{Clock, Day, Floor, Position, Reading};
 pub use conclave_redo::{
     Flaws as RingFlaws, Lsn, Reservation, log_block_claim, node_of_file as ring_of_file,
     provide_ring,

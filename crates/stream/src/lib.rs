@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `cursors`, `discards` | how far each node's logs have been followed |
 //! | `tick`, `rank`, `merge`, `dating` | which commits come next, in which order, and with which times |
+//! | `pace` | knowing how far the other members' steady times have come |
 //! | `timekeeper` | the time of day by which all members go |
 //! | `frame`, `segment`, `attachment` | the bytes of the stream |
 //! | `spool`, `register`, `register_file` | the segments and the readers, on the disks |
@@ -19,7 +20,7 @@
 //!
 //! 1. **Every prefix of the stream holds all that its commits rest on.** Each log keeps its order, and of the
 //!    logs' next records the one with the least rank comes first. While the machines' raw clocks keep pace, a prefix also holds
-//!    all that was acknowledged before any of its commits began. (`tick`, `rank`, `merge`)
+//!    all that was acknowledged before any of its commits began. (`tick`, `rank`, `merge`, `pace`)
 //! 2. **So does the part of it up to any time,** whatever the machines' clocks say. By the cluster's time of day, it has all
 //!    commits that were acknowledged by then, and none that began later. Where that steps, a new *period* begins, and
 //!    times are compared only within one. (`dating`)
@@ -43,6 +44,7 @@ mod dating;
 mod discards;
 mod frame;
 mod merge;
+mod pace;
 mod positions;
 mod rank;
 mod register;

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::collector::{Collector, Location};
+use crate::pace::Pace;
 use crate::register_file::RegisterFile;
 use crate::tick::{self, Round};
 use crate::timekeeper::Timekeeper;
@@ -61,6 +62,8 @@ pub(crate) enum Call {
     },
     /// Only from level 6 on.
     TellAgreedTime,
+    /// Only from level 7 on.
+    Exchange(conclave_pages::Reading),
 }
 
 /// One incarnation's handle on the change stream. Cheap to clone.
@@ -73,18 +76,24 @@ pub struct Stream {
 }
 
 impl Stream {
-    /// Every member must start one, before it deletes any run.
-    pub fn start(database: &Database, settings: Settings) -> Self {
+    /// Every member must start one, before it deletes any run or serves a client.
+    pub async fn start(database: &Database, settings: Settings) -> Self {
         let (pages, membership) = (database.forest().pages(), database.membership().clone());
         let slice_bytes = settings.segment_bytes;
         let collector = Collector::start(database, settings);
         let timekeeper = Timekeeper::start(pages);
-        let served = (pages.clone(), collector.clone(), timekeeper.clone());
+        let pace = Pace::new(pages, &collector);
+        let served = (pages.clone(), collector.clone(), timekeeper.clone(), pace.clone());
         membership.mesh().serve_calls(Channel::Stream, move |asker, call| {
-            let ((pages, collector, timekeeper), call) = (served.clone(), codec::decode(&call));
+            let ((pages, collector, timekeeper, pace), call) =
+                (served.clone(), codec::decode(&call));
             async move {
                 match call.expect("members speak one protocol") {
-                    Call::Tick(round) => codec::encode(&tick::answer(&pages, round).await),
+                    Call::Tick(round) => {
+                        pace.note_round();
+                        codec::encode(&tick::answer(&pages, round).await)
+                    }
+                    Call::Exchange(reading) => codec::encode(&pace.answer(asker, reading)),
                     Call::TellTime { has_stepped } => {
                         codec::encode(&timekeeper.member_vote.answer(has_stepped))
                     }
@@ -97,6 +106,7 @@ impl Stream {
             let membership = membership.clone();
             Box::pin(async move { ask(&membership, Order::NeedsRun(run)).await.unwrap_or(true) })
         }));
+        pace.start().await;
         Self { database: database.clone(), collector, timekeeper, slice_bytes }
     }
 

@@ -11,6 +11,7 @@
 //! to any later one that it hears of. So while nobody dies, the later of two conflicting commits never has the earlier
 //! time, and members that exchange readings agree to within a message's journey, whatever sets or slews their machines'
 //! clocks. It only orders. The time of day differs from it by a lead, which the change stream measures.
+//! Unrelated commits get their times in the order of their acknowledgements, since those wait for the [`Floor`].
 //!
 //! SQL is shown the cluster's [time of day](Day). That is measured with an error, and must not run back under a lock. So a reading also has the latest *stamp*
 //! that any member has shown. A member whose clock is behind goes on from there at half speed, until that has caught up.
@@ -19,6 +20,7 @@
 //! and the reading that goes with that page is taken later still. So it covers all earlier records of that log too.
 
 mod day;
+mod floor;
 mod reading;
 
 use std::collections::VecDeque;
@@ -30,6 +32,7 @@ use conclave_types::Epoch;
 use parking_lot::Mutex;
 
 pub use self::day::Day;
+pub use self::floor::Floor;
 pub use self::reading::Reading;
 
 /// A stamp that is more microseconds ahead is ignored, or one wrong clock would put its date into every member's rows.
@@ -37,6 +40,9 @@ const STAMP_LEAD_MAX: u64 = 1_000_000;
 
 /// In microseconds. It is far less than a commit takes, and five a second undo the drift of a usual oscillator.
 const STEERING_MAX: i64 = 25;
+
+/// However often ticks come, the steering takes no more than one in so many of the time that passes.
+const STEERING_DIVISOR: u64 = 8000;
 
 const LEAPS_KEPT: usize = 16;
 
@@ -55,7 +61,10 @@ pub struct Clock {
     orders_stream: AtomicBool,
     /// The last generations that it has adopted, each with the timestamp that it has leapt from.
     leaps: Mutex<VecDeque<(Epoch, u64)>>,
+    /// The uptime of the last steering.
+    steered_at: AtomicU64,
     day: Day,
+    floor: Floor,
     runtime: Runtime,
 }
 
@@ -87,7 +96,9 @@ impl Clock {
             stamp_origin: AtomicU64::default(),
             orders_stream,
             leaps: Mutex::default(),
+            steered_at: AtomicU64::default(),
             day: Day::new(&runtime),
+            floor: Floor::new(&runtime),
             runtime,
         }
     }
@@ -95,6 +106,11 @@ impl Clock {
     #[inline]
     pub fn day(&self) -> &Day {
         &self.day
+    }
+
+    #[inline]
+    pub fn floor(&self) -> &Floor {
+        &self.floor
     }
 
     pub fn now(&self) -> u64 {
@@ -154,7 +170,11 @@ impl Clock {
     /// look like a step of the clocks after the next cold start.
     pub fn steer(&self) {
         self.orders_stream.store(true, Ordering::Relaxed);
-        let step = self.lead().clamp(-STEERING_MAX, STEERING_MAX);
+        self.floor.set_heeded(true);
+        let now = uptime(&self.runtime);
+        let passed = now.saturating_sub(self.steered_at.fetch_max(now, Ordering::SeqCst));
+        let most = STEERING_MAX.min((passed / STEERING_DIVISOR).cast_signed());
+        let step = self.lead().clamp(-most, most);
         let steered = |origin: u64| origin.checked_sub_signed(step);
         _ = self.origin.fetch_update(Ordering::SeqCst, Ordering::SeqCst, steered);
     }

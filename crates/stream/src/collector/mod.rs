@@ -116,6 +116,11 @@ impl Collector {
         self.state.read(|state| state.is_loaded.then(|| state.register.status.clone()))
     }
 
+    /// Only the control node can tell.
+    pub fn has_no_stream(&self) -> bool {
+        self.state.read(|state| state.is_loaded && state.register.spool.is_none())
+    }
+
     /// The time up to which the stream is closed, if there is one.
     pub fn closed(&self) -> Option<Time> {
         self.state.read(|it| Some(it.live()?.tip.progress.dating.closed()))

@@ -125,7 +125,7 @@ impl<'a> Committer<'a> {
             // This record follows all that the transaction saw, in the same log.
             Some(header) => self.apply(proposal, latched, header, supplies)?,
         };
-        Ok(Validated { logged_at, timestamp })
+        Ok(Validated { logged_at, timestamp, steady_time: header.map_or(0, |it| it.unix_micros) })
     }
 }
 

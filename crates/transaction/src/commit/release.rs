@@ -13,6 +13,8 @@ use crate::{FreshTree, IngestedRun, Result};
 pub struct Validated {
     pub(super) logged_at: Lsn,
     pub(super) timestamp: Timestamp,
+    /// Zero unless it has written.
+    pub(super) steady_time: u64,
 }
 
 impl Validated {
@@ -87,6 +89,10 @@ impl Committer<'_> {
     /// Waits until a client may hear of `commit`. After an error its outcome is unknown.
     pub async fn release(self, commit: Commit) -> Result<()> {
         self.await_release(&commit.validated).await?;
+        let (floor, time) = (self.shared().pages.clock().floor(), commit.validated.steady_time);
+        if !floor.is_beyond(time) {
+            Box::pin(floor.pass(time)).await;
+        }
         self.shared().counters.commits.increment();
         if !commit.is_of_system {
             self.shared().counters.client_commits.increment();

@@ -7,7 +7,7 @@ use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
 use conclave_runtime::Bug;
-use conclave_simulator::{World, catch_bug_by, simulate};
+use conclave_simulator::{NetworkPath, World, catch_bug_by, simulate};
 use conclave_stream::{Commit, Kind};
 
 use super::changes::compare;
@@ -233,6 +233,75 @@ fn unrelated_commits_keep_their_order_while_clocks_are_slewed() {
     simulate(0..12, commit_while_clocks_are_slewed);
     let bug = Bug("SteadyTimeIsSlewed");
     catch_bug_by(bug, &["has swapped commits"], 0..2, commit_while_clocks_are_slewed);
+}
+
+/// A message between instances takes far longer than a commit. One oscillator gains as much as the guarantees allow.
+async fn commit_over_slow_links(world: World) {
+    let (cluster, mut follower) = start_apart(&world, 200 * MILLISECOND).await;
+    let round_trip = *world.choose(&[20, 40]) * MILLISECOND;
+    for (one, other) in [(1, 2), (1, 3), (2, 3)] {
+        let (one, other) = (cluster.node(one), cluster.node(other));
+        world.delay_path(&one, &other, NetworkPath::Mesh, round_trip..round_trip + MILLISECOND);
+    }
+    let hasty = cluster.node(*world.choose(&[1, 2, 3]));
+    let gain = async {
+        loop {
+            world.sleep(20 * MILLISECOND).await;
+            hasty.jump_monotonic_clock(Duration::from_micros(10));
+        }
+    };
+    let mut series = Series::default();
+    let commit = async {
+        match world.seed() % 3 {
+            0 => world.sleep(40 * SECOND).await,
+            1 => drop(cluster.node(*world.choose(&[1, 2, 3])).restart()),
+            _ => cluster.nodes().iter().for_each(|node| drop(node.restart())),
+        }
+        world.sleep(SECOND / 10).await;
+        world.within(PATIENCE, cluster.whole()).await;
+        series.extend(&cluster, &[1, 2, 3], 4 * SECOND).await;
+    };
+    tokio::select! { biased; () = commit => {}, () = gain => {} }
+    assert_eq!(tags(&cluster, &mut follower).await, series.tags, "the feed has swapped commits");
+}
+
+#[test]
+fn unrelated_commits_keep_their_order_over_slow_links() {
+    simulate(0..9, commit_over_slow_links)
+        .assert_reached(&["clock: a commit waited for another member's time"]);
+    for seed in 0..3 {
+        let seeds = seed..seed + 1;
+        catch_bug_by(Bug("AnswersOutrunClocks"), &["has swapped"], seeds, commit_over_slow_links);
+    }
+}
+
+#[test]
+fn no_commit_waits_for_a_silent_members_time_or_for_any_without_a_reader() {
+    simulate(0..4, async |world: World| {
+        let has_reader = world.seed().is_multiple_of(2);
+        let cluster = start(&world, 3, |it| it.routing.forwarding = false).await;
+        if has_reader {
+            Reader::subscribe(&cluster).await;
+        } else {
+            let delay = 50 * MILLISECOND..51 * MILLISECOND;
+            world.delay_path(&cluster.node(1), &cluster.node(3), NetworkPath::Mesh, delay);
+            world.sleep(30 * SECOND).await;
+        }
+        let mut connection = connect(&cluster, 1).await.unwrap();
+        let mut longest_commit = async || {
+            let mut longest = Duration::ZERO;
+            for _ in 0..20 {
+                let began = world.elapsed();
+                assert_eq!(ask(&mut connection, &increment(1)).await.error, None);
+                longest = longest.max(world.elapsed() - began);
+            }
+            longest
+        };
+        longest_commit().await;
+        cluster.node(3).pause();
+        let longest = longest_commit().await;
+        assert!(longest < 15 * MILLISECOND, "a commit took {longest:?}");
+    });
 }
 
 /// No tick comes in time to bring the steady times into step.
