@@ -10,7 +10,8 @@
 //! 1. **Transactions under way notice a rise.** The layer above changes a row that they have all read, as for an ingested run.
 //!    It also tells each of them the horizons that go with that row, so that none has to read its own.
 //! 2. **A merge applies only a [`SettledHorizons`]:** committed, and seen by every snapshot that its member still
-//!    keeps. A snapshot that this member has given up fails at its next read.
+//!    keeps. A snapshot that this member has given up fails at its next read. Once the member has gone, its heir and its
+//!    replica refuse that snapshot too. Its log cannot tell, so it is trusted only for trees whose horizons have not risen.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,18 +3,23 @@
 //! A report undoes the dead member's commits by its replica. A bulk transaction, whose commit rests on what it is told, goes on
 //! only where that member has written nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use conclave_runtime::{Instant, Runtime};
+use conclave_runtime::{Bug, Instant, Runtime};
+use conclave_tree::TreeId;
 use conclave_types::{Level, Member};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::inquest::{Inquest, Inquests};
-use super::{Answer, Question, QuietTrees, Snapshot, Source};
+use super::{Answer, Images, Question, QuietTrees, Snapshot, Source};
+use crate::retention::horizon_key;
+use crate::rows::{KeyRange, key_after};
 use crate::{Error, Result};
 
 /// A younger report that could begin again does so, and leaves the dead log to the recovery.
@@ -27,6 +32,8 @@ pub(super) struct Survival {
     /// Of an original: the inquests that its readers have needed, and the trees that they have found quiet.
     verdicts: Mutex<Vec<Arc<Inquest>>>,
     quiet_trees: Arc<QuietTrees>,
+    /// Likewise, the trees whose horizons had not risen when these members were evicted.
+    unretired: Mutex<BTreeSet<(Member, TreeId)>>,
     wants_replicas: AtomicBool,
     /// Of a reader's: no later snapshot would do for it.
     is_irreplaceable: AtomicBool,
@@ -41,6 +48,7 @@ impl Survival {
             opened_at: runtime.now(),
             verdicts: Mutex::default(),
             quiet_trees: Arc::default(),
+            unretired: Mutex::default(),
             wants_replicas: false.into(),
             is_irreplaceable: false.into(),
             is_for_commit: false,
@@ -116,7 +124,9 @@ impl Snapshot {
         question: Question<'_>,
         answers: &mut Vec<Answer>,
     ) -> Result<bool> {
-        let Some(original) = &self.original else { return Ok(false) };
+        let Some(original) = self.original.as_ref().filter(|_| !self.is_too_old()) else {
+            return Ok(false);
+        };
         let Survival { inquests, verdicts, opened_at, .. } = &original.survival;
         for &member in dead {
             if self.membership.view().level >= Level::V0_6 {
@@ -144,11 +154,44 @@ impl Snapshot {
                     inquest
                 }
             };
-            if inquest.may_touch(question, self.cut) {
+            if inquest.may_touch(question, self.cut)
+                || self.may_have_retired(member, question.tree).await?
+            {
                 return Ok(false);
             }
             self.runtime.probe("snapshot: a dead member had written none of the rows");
         }
         Ok(true)
+    }
+
+    /// A round within a round.
+    fn ask_again<'a>(&'a self, question: Question<'a>) -> BoxFuture<'a, Result<Images>> {
+        async move { Ok(self.earliest_before_images(question).await?.0) }.boxed()
+    }
+
+    /// Whether `dead` can have dropped rows of `tree` that the snapshot keeps. It may have given the snapshot up
+    /// unheard, and no log tells of that, or of the rows that flushes and merges have dropped since.
+    async fn may_have_retired(&self, dead: Member, tree: TreeId) -> Result<bool> {
+        let unretired = &self.original.as_deref().unwrap_or(self).survival.unretired;
+        if tree == TreeId::ROOT
+            || unretired.lock().contains(&(dead, tree))
+            || self.runtime.planted(Bug("InquestIgnoresHorizons"))
+        {
+            return Ok(false);
+        }
+        let key = horizon_key(tree);
+        let range = &KeyRange::new(&key, &key_after(&key));
+        let question = Question { tree: TreeId::ROOT, range, keys: &[], is_paged: true };
+        match self.ask_again(question).await {
+            Ok(rises) if rises.is_empty() => {
+                unretired.lock().insert((dead, tree));
+                Ok(false)
+            }
+            Ok(_) | Err(Error::Conflict) => {
+                self.runtime.probe("snapshot: a dead member may have retired rows");
+                Ok(true)
+            }
+            Err(error) => Err(error),
+        }
     }
 }

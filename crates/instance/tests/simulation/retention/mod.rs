@@ -13,7 +13,10 @@ use crate::drains::ask;
 
 /// One that flushes after a few dozen rows.
 async fn small_cluster(world: &World) -> SimulatedCluster {
-    let mut settings = Settings::varied(world, 2048);
+    small_cluster_with(world, Settings::varied(world, 2048)).await
+}
+
+async fn small_cluster_with(world: &World, mut settings: Settings) -> SimulatedCluster {
     settings.compaction = conclave_compaction::Settings::small();
     (settings.storage.extent_size, settings.transaction.runs.run_bytes) = (64 << 10, 48 << 10);
     SimulatedCluster::start(world, 3, 4, settings).await

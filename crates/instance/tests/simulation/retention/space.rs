@@ -1,13 +1,13 @@
 //! Merges give back the space of retired rows, and take none that somebody may still read.
 
-use conclave_instance::Stack;
 use conclave_instance::admin::Session;
 use conclave_instance::testing::SimulatedCluster;
+use conclave_instance::{Settings, Stack, Stop};
 use conclave_runtime::Bug;
 use conclave_simulator::{World, catch_bug, simulate};
 
-use super::{rows, small_cluster};
-use crate::drains::connect;
+use super::{rows, small_cluster, small_cluster_with};
+use crate::drains::{ask, code, connect};
 use crate::files::inside;
 use crate::run::SECOND;
 
@@ -77,6 +77,50 @@ fn a_snapshot_keeps_the_rows_that_are_retired_after_it() {
     simulate(0..4, a_reader_outlasts_a_rise)
         .assert_reached(&["retention: a horizon waited for a snapshot"]);
     catch_bug(Bug("ExpiryIgnoresSnapshots"), 0..4, a_reader_outlasts_a_rise);
+}
+
+/// Two members give an idle report up for lack of room, drop the rows that are retired next, and leave.
+async fn a_report_is_given_up_unheard(world: World) {
+    let mut settings = Settings::varied(&world, 2048);
+    settings.routing.forwarding = false;
+    settings.transaction.snapshot_memory_bytes = 64 << 10;
+    settings.transaction.snapshot_spill_bytes = 0;
+    let cluster = small_cluster_with(&world, settings).await;
+    world.heal();
+    let open = async |id| connect(&cluster, id).await.unwrap();
+    let (mut reader, mut writers) = (open(1).await, [open(2).await, open(3).await]);
+    let notes =
+        "CREATE TABLE notes AS SELECT n, repeat('x', 500) AS body FROM generate_series(1, 400) n";
+    rows(&mut writers[0], &format!("{CREATE}; {notes}")).await;
+    for day in 0..6 {
+        rows(&mut writers[0], &pay_for(day)).await;
+        world.sleep(SECOND).await;
+    }
+    let count = "SELECT count(*) FROM paid";
+    rows(&mut reader, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {count}")).await;
+    for n in 1..=400 {
+        rows(&mut writers[n % 2], &format!("DELETE FROM notes WHERE n = {n}")).await;
+    }
+    rows(&mut writers[0], "ALTER TABLE paid SET (retain_from = 5)").await;
+    world.sleep(20 * SECOND).await;
+    for id in [2, 3] {
+        match world.chance(0.5) {
+            true => cluster.stop(id, Stop::Drain).await,
+            false => cluster.node(id).kill(),
+        }
+        world.sleep(5 * SECOND).await;
+    }
+    let reply = ask(&mut reader, count).await;
+    let is_right = reply.results == [[[6 * ROWS_PER_DAY]]];
+    assert!(is_right || matches!(code(&reply), Some("40001" | "72000")), "the reader lost rows");
+}
+
+#[test]
+fn a_report_that_was_given_up_stays_so_when_its_members_have_gone() {
+    simulate(0..6, a_report_is_given_up_unheard)
+        .assert_reached(&["snapshot: a dead member may have retired rows"]);
+    let failure = catch_bug(Bug("InquestIgnoresHorizons"), 0..6, a_report_is_given_up_unheard);
+    assert!(failure.contains("the reader lost rows"), "{failure}");
 }
 
 /// Rows that would be kept for long are replaced by older ones, which expire before a merge has met both.
