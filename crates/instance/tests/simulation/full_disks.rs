@@ -78,6 +78,34 @@ async fn is_emptied_with(world: World, mut settings: Settings, empty: fn(i64) ->
 }
 
 #[test]
+fn an_idle_report_holds_up_no_purge_while_spills_fail() {
+    simulate(0..2, async |world: World| {
+        let mut settings = Settings::varied(&world, 2048);
+        settings.pages.redo.capacity_bytes = 2 << 20;
+        settings.transaction =
+            conclave_transaction::Settings { snapshot_memory_bytes: 8 << 20, ..Default::default() };
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        world.heal();
+        let mut writer = [connect(&cluster, 1).await.unwrap()];
+        assert_eq!(ask(&mut writer[0], CREATE).await.error, None);
+        let rows = fill(&mut writer, 0).await;
+        let mut report = connect(&cluster, 1).await.unwrap();
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM bulk";
+        assert_eq!(ask(&mut report, begin).await.error, None);
+        for first in (0..rows.min(4000)).step_by(50) {
+            let (began, last) = (world.elapsed(), first + 49);
+            let purge = format!("DELETE FROM bulk WHERE id BETWEEN {first} AND {last}");
+            assert_eq!(ask(&mut writer[0], &purge).await.error, None);
+            let took = world.elapsed() - began;
+            assert!(took < 2 * SECOND, "a purge took {took:?}");
+        }
+    })
+    .assert_reached(&["snapshot: a spill failed"]);
+}
+
+#[test]
 fn truncate_works() {
     simulate(0..2, |world| is_emptied_by(world, |_| vec!["TRUNCATE bulk".into()]));
 }

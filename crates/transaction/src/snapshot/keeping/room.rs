@@ -65,8 +65,8 @@ impl ImageBudget {
     }
 
     pub fn note_use(&self, before_images: &BeforeImages) {
-        let is_crowded =
-            before_images.memory_bytes() > self.memory_bytes / 2 && self.may_spill(before_images);
+        let is_crowded = before_images.memory_bytes() > self.memory_bytes / 2
+            && self.spill_can_help(before_images);
         let ceases = |flag: &AtomicBool, is_so: bool| flag.swap(is_so, Ordering::SeqCst) && !is_so;
         if ceases(&self.is_lacking, self.is_overdrawn_by(before_images))
             | ceases(&self.is_crowded, is_crowded)
@@ -84,6 +84,11 @@ impl ImageBudget {
         before_images.spilled_bytes() + before_images.memory_bytes() as u64 <= self.spill_bytes
     }
 
+    /// Nobody may wait for a spill otherwise.
+    pub fn spill_can_help(&self, before_images: &BeforeImages) -> bool {
+        !self.has_failed.load(Ordering::SeqCst) && self.may_spill(before_images)
+    }
+
     /// The other half of the memory takes what comes while a spill is written.
     fn should_spill(&self, before_images: &BeforeImages) -> bool {
         before_images.recent_bytes() > self.memory_bytes / 2
@@ -95,8 +100,7 @@ impl Keeping {
         if self.room.should_spill(&state.before_images) {
             self.room.spill_is_due.notify_one();
         }
-        if self.room.has_failed.load(Ordering::SeqCst) || !self.room.may_spill(&state.before_images)
-        {
+        if !self.room.spill_can_help(&state.before_images) {
             self.give_up_while_overdrawn(state);
         }
         self.room.note_use(&state.before_images);
@@ -155,6 +159,7 @@ impl Keeping {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "before-images cannot be spilled, so a long read may fail");
+                    self.runtime.probe("snapshot: a spill failed");
                     room.has_failed.store(true, Ordering::SeqCst);
                     self.make_room(&mut self.state.lock());
                     self.runtime.sleep(SPILL_RETRY_PAUSE).await;

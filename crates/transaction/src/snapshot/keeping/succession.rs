@@ -18,6 +18,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{Keeping, Open, State};
+use crate::snapshot::before_images::BeforeImages;
 use crate::snapshot::{Coverage, Era, Reply, Request, SnapshotId};
 use crate::{Database, TreeId};
 
@@ -143,7 +144,10 @@ impl Keeping {
 
     /// Takes some of a draining member's before-images, no faster than they can be spilled.
     pub(super) async fn inherit(self: Arc<Self>, arrivals: Vec<u8>) -> Reply {
-        while self.state.lock().before_images.memory_bytes() > self.room.memory_bytes / 4 * 3 {
+        let must_wait = |own: &BeforeImages| {
+            own.memory_bytes() > self.room.memory_bytes / 4 * 3 && self.room.spill_can_help(own)
+        };
+        while must_wait(&self.state.lock().before_images) {
             self.runtime.sleep(ROOM_POLL).await;
         }
         self.inbox.lock().extend(arrivals);
