@@ -58,7 +58,7 @@ impl Database {
         let shared = &self.0;
         while !self.is_primary() && !shared.runtime.planted(Bug("SnapshotOpensWithinBatch")) {
             let pause = OptionFuture::from(shared.replay_pause.get().map(|it| it())).await;
-            let snapshot = shared.snapshots.open(coverage.clone()).await?;
+            let snapshot = shared.snapshots.open_even_within_batch(coverage.clone()).await?;
             drop(pause);
             let source = (TreeId::ROOT, Fetch::Borrow);
             match Box::pin(snapshot.look_up_all(self, source, &[UNFINISHED_KEY])).await {
@@ -67,7 +67,7 @@ impl Database {
                 Err(error) => return Err(error),
             }
         }
-        shared.snapshots.open(coverage).await
+        shared.snapshots.open_even_within_batch(coverage).await
     }
 
     /// The trees that are kept, with their horizons. Each was so at some instant during the call.

@@ -196,7 +196,7 @@ impl Transaction {
     /// The time from its snapshot until now.
     pub async fn open_round(&mut self) -> Result<Round> {
         let from = self.attempt.snapshot.clone().expect("it is on a snapshot");
-        let opening = self.database.0.snapshots.open(from.coverage());
+        let opening = self.database.open_snapshot(from.coverage());
         let to = self.database.unless_blocked(opening).await?;
         Ok(Round { database: self.database.clone(), from, to })
     }

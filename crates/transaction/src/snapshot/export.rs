@@ -147,7 +147,7 @@ impl Database {
     }
 
     async fn export(&self, coverage: Coverage) -> Result<ExportedSnapshot> {
-        let snapshot = self.unless_blocked(self.0.snapshots.open(coverage)).await?;
+        let snapshot = self.unless_blocked(self.open_snapshot(coverage)).await?;
         snapshot.want_replicas();
         let offered = &mut self.0.snapshots.keeping.exports.lock().offered;
         offered.retain(|_, it| it.strong_count() > 0);

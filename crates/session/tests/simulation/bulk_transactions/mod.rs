@@ -17,6 +17,7 @@ mod serial_columns;
 mod shortcuts;
 mod space;
 mod table_versions;
+mod under_locks;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -238,7 +238,7 @@ fn rival_bulk_transactions_do_not_use_up_the_identifiers() {
     .assert_reached(&["sql: the catalog changed under a draft"]);
 }
 
-/// On a snapshot, each look-up that is made alone asks every member.
+/// On a snapshot, each look-up that no window answers asks every member.
 #[test]
 fn a_move_is_as_quick_without_a_key_and_a_slow_one_keeps_to_its_timeout() {
     simulate(0..1, |world| async move {
@@ -258,6 +258,8 @@ fn a_move_is_as_quick_without_a_key_and_a_slow_one_keeps_to_its_timeout() {
             spans.push(world.elapsed() - began);
         }
         let slow = "DO 'BEGIN FOR i IN 1..300 LOOP PERFORM FROM new WHERE id = i; END LOOP; END'";
+        // As if the keys lay far apart in a large table.
+        world.plant(conclave_runtime::Bug("ReadsFetchNoWindows"));
         a.run("BEGIN; LOCK spare").await;
         let began = world.elapsed();
         a.run(slow).await;
