@@ -80,6 +80,11 @@ impl Credentials {
         Ok(())
     }
 
+    /// For a format that has been started over, for a database of an earlier level.
+    pub fn go_back_to(&self, level: Level) {
+        *self.oldest_level.lock() = level.max(Level::OLDEST);
+    }
+
     pub(crate) fn offer(&self) -> Offer {
         Offer::of(*self.oldest_level.lock(), self.newest_level)
     }

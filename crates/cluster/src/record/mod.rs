@@ -324,7 +324,10 @@ impl Record {
             "invariant 7: the control node keeps its role while it is a member"
         );
         assert!(view.each_vote_disk_has_one_vote_slot(), "invariant 13");
-        assert!(view.level >= base.view.level, "invariant 14: the level never falls");
+        assert!(
+            view.level >= base.view.level || !base.formatted,
+            "invariant 14: a database's level never falls"
+        );
         for &member in &view.members {
             let is_new = member == base.next_life(member.node);
             assert!(

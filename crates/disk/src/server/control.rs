@@ -310,7 +310,15 @@ impl ControlPath {
     async fn fence(&self, boot: BootId, record: FenceRecord) -> Result<(), Error> {
         let level = Level::of_record(&record.payload).unwrap_or_default();
         self.credentials.follow(level).map_err(|error| Error::Invalid(error.to_string()))?;
-        let installed = self.change(boot, |state| state.install(record)).await;
+        let install = |state: &mut State| {
+            let before = state.record.as_ref().and_then(|it| Level::of_record(&it.payload));
+            state.install(record)?;
+            if before > Some(level) {
+                self.credentials.go_back_to(level);
+            }
+            Ok(())
+        };
+        let installed = self.change(boot, install).await;
         if !matches!(installed, Ok(()) | Err(Error::Superseded { .. })) {
             return installed;
         }

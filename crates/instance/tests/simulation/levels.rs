@@ -310,3 +310,30 @@ fn golden_bytes_of_a_group_in_a_report() {
         assert_eq!(codec::encode(&group), bytes);
     }
 }
+
+/// As when a restore is interrupted, and an older backup is restored in its place.
+#[test]
+fn an_unfinished_format_can_be_started_over_at_any_level() {
+    simulate(0..2, async |world: World| {
+        let [first, second] = [[NEW, OLD], [OLD, NEW]][world.seed() as usize % 2];
+        let mut settings = conclave_instance::Settings::varied(&world, 128);
+        let layout =
+            conclave_instance::config::Layout { instances: 1, disks: 3, ..Default::default() };
+        let cluster = SimulatedCluster::blank(&world, layout, settings.clone());
+        world.heal();
+        settings.cluster.first_level = first;
+        let (scope, mut deployment) = (world.runtime().scope(), cluster.deployment.clone());
+        deployment.credentials = deployment.credentials.posing_as(NEW);
+        conclave_cluster::format(&scope.runtime(), &deployment.cluster_config(&settings.cluster))
+            .await
+            .unwrap();
+        drop(scope);
+        settings.cluster.first_level = second;
+        deployment.credentials = deployment.credentials.posing_as(NEW);
+        conclave_instance::format(&world.runtime(), &deployment, &settings).await.unwrap();
+        // The release of that level must be let in again.
+        cluster.install(&cluster.node(1), second);
+        world.within(PATIENCE, cluster.whole()).await;
+        assert_eq!(cluster.status().await.level, Some(second));
+    });
+}
