@@ -72,3 +72,26 @@ fn a_running_cluster_is_stretched_loses_two_sites_and_is_opened() {
     Directory::new(cluster.directory()).edit_config(&without_second).unwrap();
     assert!(refusal(&cluster, "instances add 2 --site 1").contains("is a member already"));
 }
+
+#[test]
+fn the_lost_disks_of_an_opened_site_can_be_replaced() {
+    let options = Options { instances: 2, disks: 2, has_sites: true, ..Options::default() };
+    let cluster = Testbed::start(PROGRAM, Options { redo: 8 << 20, ..options });
+    cluster.kill_all(&[cluster.instances(), vec![Process::Disk(2), Process::Disk(3)]].concat());
+    let advice = refusal(&cluster, "sites open");
+    cluster.succeed(advice.split('`').nth(1).unwrap().split(' ').skip(1));
+    cluster.launch(Process::Instance(1));
+    cluster.await_serving(&[1]);
+    for lost in [2, 3] {
+        cluster.replace_disk(lost, lost + 10, &[]).finish();
+    }
+    cluster.await_status("three disks vote", |it| it.disks.iter().all(|disk| disk.vote));
+    cluster.succeed(["disks", "sync"]);
+
+    let blank = Testbed::new(PROGRAM, Options::default());
+    let voter = blank.config().disks.into_iter().find(|it| it.vote).unwrap();
+    let edit = ConfigEdit::PutDisk(DiskConfig { vote: false, ..voter });
+    Directory::new(blank.directory()).edit_config(&[edit]).unwrap();
+    blank.disks().into_iter().for_each(|disk| blank.launch(disk));
+    assert!(refusal(&blank, "format").contains("3 or 5 disks"));
+}

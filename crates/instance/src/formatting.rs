@@ -56,6 +56,12 @@ impl Formatting {
         aim: Aim,
     ) -> Result<Self> {
         let config = deployment.cluster_config(&settings.cluster);
+        // Afterwards the epoch record says which disks vote, whatever the file does.
+        let votes = config.disks.values().filter(|disk| disk.vote).count();
+        ensure!(
+            matches!(votes, 3 | 5),
+            "3 or 5 disks of cluster.toml must have a vote, but {votes} do"
+        );
         let mut scope = runtime.scope();
         let mut membership = match aim {
             Aim::Empty(_) => conclave_cluster::resume_format(&scope.runtime(), &config).await?,

@@ -47,7 +47,7 @@ impl Config {
     pub fn edits_for(&self, view: &View) -> Vec<ConfigEdit> {
         let removed = view.removed_disks.iter().copied().filter(|id| self.disk(*id).is_some());
         let mut disks = self.disks_in(view);
-        // A minority that has just been opened has fewer votes than the file may list.
+        // A minority that has just been opened has fewer votes than a restore onto these disks would need.
         for disk in disks.iter_mut().filter(|_| view.vote_disks().count() < 3) {
             disk.vote = self.disk(disk.id).is_some_and(|it| it.vote);
         }

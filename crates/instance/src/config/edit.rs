@@ -120,6 +120,7 @@ mod tests {
         let after = Config::parse(&edited).unwrap();
         assert_eq!(after.disks, [&config.disks[1..5], &[voter, added]].concat());
         assert!(after.instances.iter().map(|it| it.id.0).eq([1, 3, 4]));
-        assert!(config.edited(&edits[..1]).unwrap_err().message.contains("3 or 5 disks"));
+        let none = Vec::from_iter(config.disks.iter().map(|it| ConfigEdit::RemoveDisk(it.id)));
+        assert!(config.edited(&none[1..]).unwrap_err().message.contains("two failure groups"));
     }
 }

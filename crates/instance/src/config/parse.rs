@@ -73,7 +73,6 @@ impl Config {
             })?;
         }
         self.check_sites().map_err(|(place, why)| (place, ("id", why)))?;
-        let votes = self.disks.iter().filter(|disk| disk.vote).count();
         let groups: BTreeSet<u16> = self
             .disks
             .iter()
@@ -86,11 +85,6 @@ impl Config {
             Err((
                 Place::Database,
                 ("database", "the database's name must have 1 to 63 bytes".into()),
-            ))
-        } else if votes != 3 && votes != 5 {
-            Err((
-                Place::Disk(0),
-                ("vote", format!("3 or 5 disks must have a vote, but {votes} do")),
             ))
         } else if groups.len() < 2 {
             Err((
@@ -211,7 +205,6 @@ mod tests {
             ("id = 2", "id = -2", "expected u16"),
             ("user = ", "tls = ", "duplicate key"),
             ("[[disk]]", "[[disk]", "expected"),
-            ("vote = true", "vote = false", "3 or 5 disks"),
         ] {
             let line = 1 + good.lines().position(|line| line.contains(from)).unwrap();
             let error = Config::parse(&good.replacen(from, to, 1)).unwrap_err();
