@@ -1175,3 +1175,19 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [One value cost the whole import](bugs/import-begins-again.md)
 - [1320. What is bound is authorized, by its type](decisions/1320-what-is-bound-is-authorized.md)
 - [1321. The weight of a definition](decisions/1321-the-weight-of-a-definition.md)
+
+## Decisions, checks and bugs of 0.7.0
+
+- [1350. A commit waits until the others' clocks are beyond it](decisions/1350-a-floor-of-the-steady-time.md)
+- [A new hub gave its role to a member that had none of the pages](bugs/the-heir-gave-the-hub-away.md)
+- [A report that had been given up read on, without its retired rows](bugs/a-report-forgot-that-it-was-too-old.md)
+- [An idle report stalled a purge on full disks](bugs/commits-waited-for-a-spill-that-could-not-come.md)
+- [The feed swapped commits where the mesh was slower than a commit](bugs/slow-links-swapped-commits-in-the-feed.md)
+- [A summary of a busy table got 40001 every time](bugs/a-summary-never-committed.md)
+- [A snapshot's lookups made a round trip each, also under a table lock](bugs/a-round-trip-for-each-row-of-a-snapshot.md)
+- [An archive and a standby stopped copying, and `status` said that all was well](bugs/commands-lost-a-cluster-that-had-moved.md)
+- [`status` with an old key called a live cluster down](bugs/a-refused-key-passed-for-a-dead-cluster.md)
+- [An opened site refused every `disks` command](bugs/an-opened-site-refused-all-disk-commands.md)
+- [`check` passed damage, and reported damage that was not there](bugs/check-said-more-and-less-than-was-true.md)
+- [A restore aborted on disks that held an unfinished one of a later level](bugs/a-restore-of-an-earlier-level-aborted.md)
+- [Changed tests of 0.7.0: snapshots and the configuration](checks/changed-tests-0.7.0-snapshots.md)

@@ -11,8 +11,8 @@ use crate::Compactor;
 #[derive(Debug, Default)]
 pub struct RunsReport {
     pub listed: Vec<(TreeId, RunMeta)>,
-    /// Files that are still being written, or wait to be deleted.
-    pub unlisted: u64,
+    /// Files that are still being written, wait to be deleted, or are kept for the change stream.
+    pub unlisted: BTreeSet<RunId>,
     pub problems: Vec<String>,
 }
 
@@ -48,18 +48,18 @@ impl Compactor {
         for &run in unlisted.iter().filter(|_| repair) {
             database.runs().repair_unlisted(run).await?;
         }
-        Ok(RunsReport { listed, unlisted: unlisted.len() as u64, problems })
+        Ok(RunsReport { listed, unlisted, problems })
     }
 
-    /// One that has been replaced is passed over: the compaction has compared what it read with what it wrote.
+    /// One that has been deleted is passed over: the compaction has compared what it read with what it wrote.
     pub async fn check_run(
         &self,
-        tree: TreeId,
+        owner: impl std::fmt::Display,
         run: RunMeta,
         repair: bool,
     ) -> Result<Option<Problem>> {
         let id = run.id;
-        let describe = |flaw: &str| format!("run {id} of tree {tree}: {flaw}");
+        let describe = |flaw: &str| format!("run {id} of {owner}: {flaw}");
         Ok(match self.database().runs().check(run, repair).await {
             Ok(flaws) if !flaws.lost.is_empty() => {
                 let flaw = format!("{} blocks have no sound copy", flaws.lost.len());

@@ -9,16 +9,15 @@ use conclave_backup::{Access, Archiver, Error, Settings, Store, Time, end_archiv
 use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_runtime::{Runtime, Watched};
-use conclave_stream::Status;
+use conclave_stream::{Kind, Status};
 use serde_json::json;
 
 use crate::backup::{Place, Reading, THREADS, show_log};
 use crate::serve::stop_requested;
+use crate::status::is_behind;
 use crate::{print, print_json};
 
 /// As in the alert.
-const LONG_LAG: Duration = Duration::from_secs(60);
-
 /// How long an archiver that is told to end may take to copy what was committed before that.
 const LAST_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -123,20 +122,20 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     let age = |time| {
         humantime::format_duration(Duration::from_secs(Time::from(now).since(time).as_secs()))
     };
-    let archives = status.of_kind(conclave_stream::Kind::Archive).map(|(name, archive)| {
+    let archives = status.of_kind(Kind::Archive).map(|(name, archive)| {
         let lag = age(archive.through);
         match archive.last_break.filter(|_| archive.is_broken) {
             Some((_, why)) => format!("The archive {name} is broken, as {why}. `conclave archive` begins it again."),
-            None if *lag.get_ref() > LONG_LAG => format!("The archive {name} is {lag} behind. See that `conclave archive` runs, or give it --forget."),
+            None if is_behind(Kind::Archive, archive.through, now) => format!("The archive {name} is {lag} behind. See that `conclave archive` runs, or give it --forget."),
             None if !archive.has_base => format!("The archive {name} is {lag} behind, and has no backup to build on yet."),
             None => format!("The archive {name} is {lag} behind."),
         }
     });
-    let slots = status.of_kind(conclave_stream::Kind::Slot).map(|(name, slot)| {
+    let slots = status.of_kind(Kind::Slot).map(|(name, slot)| {
         let lag = age(slot.through);
         match slot.last_break.filter(|_| slot.is_broken) {
             Some((_, why)) => format!("The replication slot {name} is lost, as {why}. Drop it, and have its client copy the tables again."),
-            None if *lag.get_ref() > LONG_LAG => format!("The replication slot {name} is {lag} behind. See that its client runs, or drop it."),
+            None if is_behind(Kind::Slot, slot.through, now) => format!("The replication slot {name} is {lag} behind. See that its client runs, or drop it."),
             None => format!("The replication slot {name} is {lag} behind."),
         }
     });

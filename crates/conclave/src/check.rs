@@ -50,6 +50,14 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
         let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         let bookmark = read().with_context(|| format!("cannot resume from {}", path.display()))?;
         progress.update(|it| it.bookmark = bookmark);
+        if let Some(age) = path.metadata()?.modified()?.elapsed().ok().map(crate::status::age) {
+            eprintln!("Leaving out what a check had found sound {age} ago.");
+        }
+    } else if let Err(error) = std::fs::remove_file(&path)
+        && path.exists()
+    {
+        // A later --resume would take it for this check's.
+        return Err(error).context(format!("cannot remove the old bookmark {}", path.display()));
     }
     if arguments.trust_damaged_marks {
         let mut session = Session::attach(runtime, &deployment, instance).await?;

@@ -137,7 +137,7 @@ impl Control<'_> {
             return Ok(scrub);
         }
         let (runtime, deployment) =
-            (self.runtime, &self.deployment.with_newcomers(self.runtime).await);
+            (self.runtime, &self.deployment.brought_up_to_date(self.runtime).await);
         if self.session.is_none() {
             // With no cluster to begin with, there is nothing to wait for.
             Session::attach(runtime, deployment, None).await?;

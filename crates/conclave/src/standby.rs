@@ -24,9 +24,6 @@ use crate::{ERASE_LINE, local, print, print_json};
 /// How long trouble must last before `follow` reports it. An error that ends the command is reported at once.
 const TROUBLE_PATIENCE: Duration = Duration::from_secs(5);
 
-/// As in the alert.
-const LONG_LAG: Duration = Duration::from_secs(60);
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make this new cluster's blank disks a standby of the peer, in place of `format`.
@@ -292,7 +289,7 @@ fn age(time: Time, now: SystemTime) -> humantime::FormattedDuration {
 
 pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
     let behind = |through| match age(through, now) {
-        lag if *lag.get_ref() > LONG_LAG => {
+        lag if crate::status::is_behind(Kind::Standby, through, now) => {
             format!("{lag} behind. See that `conclave standby follow` runs")
         }
         lag => format!("{lag} behind"),

@@ -585,6 +585,22 @@ fn prune_beside_a_reader(may_write: bool) {
 }
 
 #[test]
+fn an_archive_that_no_longer_copies_needs_attention() {
+    let (cluster, place) = (small_cluster(), Place::directory());
+    let await_headline = |words: &str| {
+        let status = || String::from_utf8(cluster.run(["status"], &[]).stdout).unwrap();
+        cluster.await_until(words, || Some(status()).filter(|it| it.starts_with(words)))
+    };
+    let archiver = Running::start(&mut place.command(&cluster, "archive"));
+    cluster.await_until("it has a base", || (archives_with_a_base(&cluster) == 1).then_some(()));
+    await_headline("All is well");
+    drop(archiver);
+    assert!(await_headline("Needs attention").contains("See that `conclave archive` runs"));
+    let _archiver = Running::start(&mut place.command(&cluster, "archive"));
+    await_headline("All is well");
+}
+
+#[test]
 fn a_backup_and_an_archiver_wait_for_any_instance_to_serve() {
     let cluster = Testbed::start(PROGRAM, Options { instances: 2, disks: 3, ..Options::default() });
     let places = [(); 2].map(|()| Place::directory());

@@ -419,3 +419,36 @@ fn a_check_refuses_a_bookmark_of_other_disks_and_does_not_advise_resuming() {
     assert!(!said.contains("--resume"), "{said}");
     assert_fails(output, 1, "the bookmark is of other disks");
 }
+
+#[test]
+fn a_check_that_begins_anew_leaves_no_earlier_bookmark_to_resume() {
+    let cluster = Testbed::start(PROGRAM, small());
+    let bookmark = cluster.directory().join("check.json");
+    fs::write(&bookmark, r#"{"identity": null, "runs": [], "tables": []}"#).unwrap();
+    cluster.kill_all(&cluster.instances());
+    assert_fails(cluster.run(["check"], &[]), 1, "no instance is serving");
+    assert_fails(cluster.run(["check", "--resume"], &[]), 1, "cannot resume from");
+}
+
+#[test]
+fn a_host_with_outdated_secrets_does_not_know_whether_the_cluster_serves() {
+    let cluster = Testbed::start(PROGRAM, Options { tls: true, ..small() });
+    let other = Testbed::new(PROGRAM, Options { tls: true, ..small() });
+    for outdated in [&["cluster-key"][..], &["authority.pem", "peer.pem", "peer.key"]] {
+        let copy = cluster.scratch_path(outdated[0]);
+        fs::create_dir_all(copy.join("secrets")).unwrap();
+        fs::copy(cluster.directory().join("cluster.toml"), copy.join("cluster.toml")).unwrap();
+        for file in fs::read_dir(cluster.directory().join("secrets")).unwrap() {
+            let name = file.unwrap().file_name();
+            let source = if outdated.iter().any(|it| name == *it) { &other } else { &cluster };
+            let secret = |directory: &std::path::Path| directory.join("secrets").join(&name);
+            fs::copy(secret(source.directory()), secret(&copy)).unwrap();
+        }
+        let output = Command::new(PROGRAM).arg("status").arg("--dir").arg(&copy).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            said.starts_with("Not known: the disk refuses this host"),
+            "{outdated:?}: {output:?}"
+        );
+    }
+}

@@ -58,9 +58,15 @@ pub enum Error {
     /// Nor does it say this.
     #[error("`conclave sites open` was interrupted before it came to this disk")]
     NotYetOpened,
+    /// Nor this: the two ends do not accept each other's key or certificate.
+    #[error("{}: {}", Error::REFUSED, .0)]
+    Refused(String),
 }
 
 impl Error {
+    /// How [`Self::Refused`] begins.
+    pub const REFUSED: &str = "the disk refuses this host";
+
     pub(crate) fn too_large(what: &str, length: u64, limit: usize) -> Self {
         Self::Invalid(format!("{what} of {length} bytes exceeds the limit of {limit}"))
     }
@@ -71,6 +77,7 @@ impl From<conclave_transport::Error> for Error {
         match error {
             conclave_transport::Error::TimedOut => Self::Silent,
             conclave_transport::Error::OtherRelease(other) => Self::OtherRelease(other),
+            other if other.is_about_credentials() => Self::Refused(other.to_string()),
             other => Self::Unreachable(other.to_string()),
         }
     }

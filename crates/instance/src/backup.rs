@@ -1,6 +1,7 @@
 //! Backing up a cluster through its admin service, and restoring in place of a format.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -23,6 +24,9 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(500);
 /// How long the instances that read the data for a backup are not chosen anew.
 const READERS_LIFE: Duration = Duration::from_secs(30);
 
+/// How often a command that is in use notes where the cluster's disks are. To replace them all takes longer.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
+
 /// Attaching takes up to five round trips, and the other cluster may be seconds away.
 const FAR_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -33,6 +37,9 @@ const SPARE_EXTENTS: u64 = 4;
 pub struct Cluster {
     pub(crate) runtime: Runtime,
     pub(crate) deployment: Deployment,
+    /// The same as it was last found. A command may outlive all the disks and instances that it knew at its start.
+    latest: Arc<Mutex<Deployment>>,
+    looked_at: Mutex<Instant>,
     instance: Option<NodeId>,
     /// How long the last session took to attach.
     attach_time: Mutex<Duration>,
@@ -53,6 +60,8 @@ impl Cluster {
     pub fn new(runtime: &Runtime, deployment: &Deployment) -> Self {
         let (runtime, deployment) = (runtime.clone(), deployment.clone());
         Self {
+            latest: Arc::new(Mutex::new(deployment.clone())),
+            looked_at: Mutex::new(runtime.now()),
             runtime,
             deployment,
             instance: None,
@@ -92,7 +101,8 @@ impl Cluster {
     async fn session_for_data(&self) -> Result<(Option<NodeId>, Session), crate::admin::Error> {
         let (mut readers, now) = (self.readers.lock().await, self.runtime.now());
         if readers.chosen_at.is_none_or(|then| now - then > READERS_LIFE) {
-            let answers = self.deployment.config.instances.iter().map(|it| self.if_fit(it));
+            let instances = self.instances();
+            let answers = instances.iter().map(|it| self.if_fit(it));
             let fit = join_all(Vec::from_iter(answers)).await.into_iter().flatten();
             *readers =
                 Readers { chosen_at: Some(now), turns: fit.map(|id| (id, Vec::new())).collect() };
@@ -110,9 +120,30 @@ impl Cluster {
         }
     }
 
-    /// A command may outlive all the instances that it knew at its start.
+    fn instances(&self) -> Vec<InstanceConfig> {
+        self.latest.lock().config.instances.clone()
+    }
+
+    fn look(&self) -> impl Future<Output = Deployment> + use<> {
+        let (runtime, latest) = (self.runtime.clone(), self.latest.clone());
+        *self.looked_at.lock() = runtime.now();
+        async move {
+            let known = latest.lock().clone();
+            let whole = known.brought_up_to_date(&runtime).await;
+            latest.lock().clone_from(&whole);
+            whole
+        }
+    }
+
+    /// For each request. Once the last known disk has gone, only `cluster.toml` could tell of the others.
+    pub(crate) fn keep_track(&self) {
+        if self.runtime.now() - *self.looked_at.lock() >= LOOK_PERIOD {
+            self.runtime.spawn(self.look().map(drop));
+        }
+    }
+
     pub(crate) async fn attach(&self, id: Option<NodeId>) -> Result<Session, crate::admin::Error> {
-        let Self { runtime, deployment, .. } = self;
+        let (runtime, deployment) = (&self.runtime, &self.latest.lock().clone());
         // A single instance may be dead, and is waited for only as long as the link needs.
         let patience = id.map_or(FAR_PATIENCE, |_| FAR_PATIENCE.min(2 * *self.attach_time.lock()));
         let attach = async |deployment: &Deployment| {
@@ -124,15 +155,16 @@ impl Cluster {
             Ok(session) => return Ok(session),
             Err(error) => error,
         };
-        let whole = deployment.with_newcomers(runtime).await;
-        match whole.config.instances.len() > deployment.config.instances.len() {
+        let whole = self.look().await;
+        match whole.config.instances.iter().any(|it| !deployment.config.instances.contains(it)) {
             true => attach(&whole).await,
             false => Err(error),
         }
     }
 
     async fn choose(&self) -> Option<NodeId> {
-        let answers = self.deployment.config.instances.iter().map(|it| Box::pin(self.if_fit(it)));
+        let instances = self.instances();
+        let answers = instances.iter().map(|it| Box::pin(self.if_fit(it)));
         select_ok(answers).await.ok().map(|(id, _)| id)
     }
 
@@ -152,6 +184,7 @@ impl Cluster {
         request: Request,
         patience: Duration,
     ) -> Result<Result<Bytes, Refusal>, crate::admin::Error> {
+        self.keep_track();
         let (reader, mut session) = match request {
             Request::Run { .. } | Request::Pages(_) => self.session_for_data().await?,
             _ => (None, self.session().await?),

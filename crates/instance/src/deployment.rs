@@ -4,13 +4,15 @@ use anyhow::Context;
 use conclave_cluster::{DiskConfig, NodeAddresses};
 use conclave_transport::Credentials;
 
-use crate::RememberedDisks;
 use crate::config::{Address, Config, InstanceConfig};
+use crate::{Directory, RememberedDisks};
 
 /// A cluster's configuration and secrets.
 #[derive(Clone)]
 pub struct Deployment {
     pub config: Config,
+    /// Where it was read.
+    pub directory: Option<Directory>,
     pub remembered_disks: RememberedDisks,
     pub credentials: Credentials,
     /// The administrator's.
@@ -29,22 +31,37 @@ pub struct ServerIdentity {
 }
 
 impl Deployment {
-    /// The same with the members that `instances add` has added since this configuration was read.
-    pub async fn with_newcomers(&self, runtime: &conclave_runtime::Runtime) -> Self {
-        let seen =
-            conclave_cluster::observe(runtime, &self.cluster_config(&Default::default())).await;
-        let newcomers = seen.into_iter().flat_map(|it| it.addresses).filter_map(|(id, at)| {
-            let mesh = crate::config::Address::try_from(at.mesh).ok()?;
-            let mut siblings = self
-                .config
-                .instances
-                .iter()
-                .flat_map(|it| self.config.sibling_of(it, id, &mesh.host));
-            siblings.find(|it| it.mesh == mesh && self.config.instance(id).is_none())
-        });
+    /// The same with the disks and instances that the cluster has now, as far as `cluster.toml` or any known disk tells.
+    pub async fn brought_up_to_date(&self, runtime: &conclave_runtime::Runtime) -> Self {
         let mut whole = self.clone();
-        whole.config.instances.extend(newcomers);
+        let stored = self.directory.as_ref().and_then(|it| it.read_config().ok());
+        if let Some(stored) = stored.filter(|it| it.id == self.config.id) {
+            whole.config = stored;
+        }
+        let cluster = whole.cluster_config(&Default::default());
+        let seen = conclave_cluster::observe(runtime, &cluster).await.ok();
+        let Some((view, addresses)) = seen.and_then(|it| Some((it.view?, it.addresses))) else {
+            whole.add_instances(self.config.instances.iter().cloned());
+            return whole;
+        };
+        whole.remembered_disks = RememberedDisks::of(&view, &cluster);
+        let config = whole.config.clone();
+        whole.add_instances(addresses.into_iter().filter_map(|(id, at)| {
+            let mesh = Address::try_from(at.mesh).ok()?;
+            let mut siblings =
+                config.instances.iter().flat_map(|it| config.sibling_of(it, id, &mesh.host));
+            siblings.find(|it| it.mesh == mesh)
+        }));
         whole
+    }
+
+    /// One that has moved to another host is then listed twice.
+    fn add_instances(&mut self, instances: impl Iterator<Item = InstanceConfig>) {
+        for instance in instances {
+            if self.config.instances.iter().all(|it| it.mesh != instance.mesh) {
+                self.config.instances.push(instance);
+            }
+        }
     }
 
     pub(crate) fn server_tls(&self) -> anyhow::Result<Option<conclave_wire::Tls>> {

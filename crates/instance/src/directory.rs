@@ -173,6 +173,7 @@ impl Directory {
         let remembered_disks = RememberedDisks::decode(&remembered, &config).unwrap_or_default();
         Ok(Deployment {
             config,
+            directory: Some(self.clone()),
             remembered_disks,
             credentials,
             password,

@@ -25,6 +25,7 @@ impl Peer for Cluster {
     }
 
     fn order(&self, order: Order, patience: Duration) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.keep_track();
         let attach = |instance| self.attach(instance);
         let give = async move {
             let idle = self.idle_at_control.lock().pop();

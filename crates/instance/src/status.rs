@@ -367,8 +367,8 @@ fn is_serving(
 
 /// One that this program cannot talk to says as little.
 fn is_silent(seen: &Observation, disk: DiskId) -> bool {
-    use conclave_disk::Error::{OtherRelease, Silent};
-    matches!(seen.disks[&disk], Err(Silent | OtherRelease(_)))
+    use conclave_disk::Error::{OtherRelease, Refused, Silent};
+    matches!(seen.disks[&disk], Err(Silent | OtherRelease(_) | Refused(_)))
 }
 
 /// Whether the disk was silent, and may be in use for all that the others say.
@@ -428,8 +428,16 @@ fn wait_for_vote_slots(seen: &Observation) -> Option<DiskWait> {
     waits.then_some(DiskWait { need: Need::LogEnd, disks })
 }
 
-/// An instance that was silent is absent, and one that could not be reached has no report, but perhaps a release.
-type Reports = BTreeMap<NodeId, Result<Report, Option<Offer>>>;
+/// An instance that was silent is absent.
+type Reports = BTreeMap<NodeId, Result<Report, Unreported>>;
+
+#[derive(Clone, Copy)]
+enum Unreported {
+    Unreachable,
+    OtherRelease(Offer),
+    /// It runs, but does not accept this host's secrets.
+    Refused,
+}
 
 /// While an instance is silent the disks are asked again and again. So their word is fresh, and the
 /// wait ends as soon as they say that it has been evicted.
@@ -443,8 +451,11 @@ async fn ask_everyone(
     let ask = async |instance: &InstanceConfig| {
         let report =
             ask_for_report(runtime, deployment, instance).await.map_err(|error| match error {
-                conclave_transport::Error::OtherRelease(other) => Some(other.theirs),
-                _ => None,
+                conclave_transport::Error::OtherRelease(other) => {
+                    Unreported::OtherRelease(other.theirs)
+                }
+                _ if error.is_about_credentials() => Unreported::Refused,
+                _ => Unreported::Unreachable,
             });
         reports.update(|reports| reports.insert(instance.id, report));
     };
@@ -484,7 +495,7 @@ fn instance_status(
             InstanceState::Serving
         }
         (Some(Ok(report)), _) if report.draining => InstanceState::Draining,
-        (Some(Err(Some(_))), _) => InstanceState::Unknown,
+        (Some(Err(Unreported::OtherRelease(_) | Unreported::Refused)), _) => InstanceState::Unknown,
         (None, NodeState::Down) if are_votes_unheard(seen) => InstanceState::Unknown,
         (_, NodeState::Evicted) => InstanceState::Evicted,
         (Some(Ok(_)), _) | (_, NodeState::Joining) => InstanceState::Joining,
@@ -505,7 +516,10 @@ fn instance_status(
         pid: None,
         sql: instance.sql.clone(),
         newest_level: node.newest_level.filter(|_| node.state == NodeState::Member),
-        other_release: report.and_then(|report| *report.as_ref().err()?).map(|it| it.to_string()),
+        other_release: match report {
+            Some(Err(Unreported::OtherRelease(offer))) => Some(offer.to_string()),
+            _ => None,
+        },
         heartbeat_ms: node
             .heartbeat_latency
             .filter(|_| state != InstanceState::Evicted)

@@ -113,6 +113,7 @@ impl SimulatedCluster {
         let credentials = Credentials::new(config.id, [7; 32]);
         let deployment = Deployment {
             config,
+            directory: None,
             remembered_disks: Default::default(),
             credentials,
             password: "password".into(),

@@ -56,6 +56,17 @@ pub enum Error {
     Malformed(#[from] Malformed),
 }
 
+impl Error {
+    /// Whether a process is there, and one end does not accept the other's key or certificate.
+    pub fn is_about_credentials(&self) -> bool {
+        match self {
+            Self::Refused(it) => matches!(it, Refusal::WrongSecret | Refusal::TlsMismatch),
+            Self::Io(error) => error.get_ref().is_some_and(|it| it.is::<rustls::Error>()),
+            _ => false,
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {

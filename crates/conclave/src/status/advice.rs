@@ -6,6 +6,7 @@ use conclave_cluster::{DiskWait, Need, Slowness};
 use conclave_instance::config::ByteSize;
 use conclave_instance::monitor::Progress;
 use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
+use conclave_stream::{Kind, Time};
 use conclave_types::DiskId;
 
 use super::{age, since};
@@ -24,12 +25,17 @@ const CERTIFICATE_WARNING: Duration = Duration::from_hours(30 * 24);
 const RECENT: Duration = Duration::from_secs(3600);
 
 /// One line for a glance.
-pub fn headline(status: &Status) -> String {
+pub fn headline(status: &Status, now: SystemTime) -> String {
     if status.disks.iter().all(|disk| disk.unreachable.is_some()) {
         if let Some(release) = status.disks.iter().find_map(|disk| disk.other_release.as_ref()) {
             return format!(
                 "Not known: the disk servers run {release}, which this program cannot talk to. Ask \
                  with that release, and see docs/upgrading.md."
+            );
+        }
+        if let Some(why) = status.disks.iter().find_map(refusal_of) {
+            return format!(
+                "Not known: {why}. The cluster may well be serving. Copy its current secrets to this host."
             );
         }
         return match status.serving {
@@ -55,9 +61,7 @@ pub fn headline(status: &Status) -> String {
         _ if serving + online + unknown < instances + disks => "Degraded",
         _ if status.instances.iter().any(|it| it.slow.is_some()) => "Degraded",
         _ if unknown > 0 => "Not known",
-        _ if status.stream.iter().flat_map(|it| it.readers.values()).any(|it| it.is_broken) => {
-            "Needs attention"
-        }
+        _ if has_a_reader_stopped(status, now) => "Needs attention",
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
     };
@@ -107,6 +111,28 @@ pub fn advice(status: &Status, now: SystemTime) -> Vec<String> {
         );
     }
     lines
+}
+
+fn refusal_of(disk: &DiskStatus) -> Option<&str> {
+    disk.unreachable.as_deref().filter(|why| why.starts_with(conclave_disk::Error::REFUSED))
+}
+
+/// Whether a reader is broken, or an archive or a standby cluster has fallen behind. This may be that standby.
+fn has_a_reader_stopped(status: &Status, now: SystemTime) -> bool {
+    let has_stopped = |kind| {
+        let mut readers = status.stream.iter().flat_map(|it| it.of_kind(kind));
+        readers
+            .any(|(_, it)| it.is_broken || kind != Kind::Slot && is_behind(kind, it.through, now))
+    };
+    [Kind::Archive, Kind::Standby, Kind::Slot].into_iter().any(has_stopped)
+        || status.standby_through.is_some_and(|it| is_behind(Kind::Standby, it, now))
+}
+
+/// Whether a reader that has come so far needs looking at. Archives and standby clusters report every second, and
+/// a slot's client when it likes.
+pub fn is_behind(kind: Kind, through: Time, now: SystemTime) -> bool {
+    let lag_max = Duration::from_secs(if kind == Kind::Slot { 60 } else { 15 });
+    Time::from(now).since(through) > lag_max
 }
 
 fn count_in(status: &Status, state: InstanceState) -> usize {
@@ -313,6 +339,9 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
         _ if let Some(release) = &disk.other_release => runs_other_release(release),
         (Some(why), _) if *why == conclave_disk::Error::OtherHistory.to_string() => {
             format!("is kept out, since {why}. Start it on the right device, or on a blank one.")
+        }
+        _ if let Some(why) = refusal_of(disk) => {
+            format!("runs, but {why}. Give both hosts the cluster's current secrets.")
         }
         (Some(why), _) => format!(
             "does not answer ({why}). If it is down: {}. If it is broken: `conclave disks replace {id} --with ID`.",

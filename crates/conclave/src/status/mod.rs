@@ -13,7 +13,7 @@ use conclave_instance::status::{DiskStatus, EpochStatus, InstanceStatus, Runs, S
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::Runtime;
 
-pub use self::advice::headline;
+pub use self::advice::{headline, is_behind};
 use crate::local::Process;
 use crate::table::{or_dash, table};
 use crate::{print, print_json};
@@ -61,7 +61,7 @@ pub fn describe(status: &Status, now: SystemTime) -> String {
     [
         format!(
             "{}\n{}{}\n{}",
-            headline(status),
+            headline(status, now),
             advice.collect::<String>(),
             status.tolerance,
             storage_line(status.runs, status.ios_per_commit)

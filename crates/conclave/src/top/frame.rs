@@ -186,7 +186,7 @@ impl Frame {
             ios_per_commit: (total.work.commits > 0.0).then(|| ios / total.work.commits),
             unix_ms: unix_ms(now),
             seconds,
-            health: crate::status::headline(&later.status),
+            health: crate::status::headline(&later.status, now),
             waits: total.shares(under_way),
             total: total.summary(),
             instances: later.status.instances.iter().map(instance).collect(),

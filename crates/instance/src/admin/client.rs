@@ -1,5 +1,6 @@
 //! A command's end of the admin service.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -113,17 +114,25 @@ impl Session {
         deployment: &Deployment,
         instance: Option<NodeId>,
     ) -> Result<Self, Error> {
-        Self::attach_within(runtime, deployment, instance, Duration::ZERO).await
+        let error = match Self::attach_within(runtime, deployment, instance, Duration::ZERO).await {
+            Err(error) if deployment.directory.is_some() => error,
+            outcome => return outcome,
+        };
+        let whole = deployment.brought_up_to_date(runtime).await;
+        match whole.config.instances == deployment.config.instances {
+            true => Err(error),
+            false => Self::attach_within(runtime, &whole, instance, Duration::ZERO).await,
+        }
     }
 
-    /// The same, with at least so much `patience`.
+    /// The same among only the instances that `deployment` has, with at least so much `patience`.
     pub(crate) async fn attach_within(
         runtime: &Runtime,
         deployment: &Deployment,
         instance: Option<NodeId>,
         patience: Duration,
     ) -> Result<Self, Error> {
-        let is_outdated = AtomicBool::new(false);
+        let (is_outdated, refusal) = (AtomicBool::new(false), OnceLock::new());
         let attach = async |instance: &InstanceConfig| {
             let opening = open(runtime, deployment, instance, Opening::Attach);
             let why = match runtime.timeout(patience.max(ATTACH_PATIENCE), opening).await {
@@ -134,22 +143,31 @@ impl Session {
                 Ok(Err(error)) => {
                     let is_later = matches!(error, conclave_transport::Error::OtherRelease(it) if it.is_later());
                     is_outdated.fetch_or(is_later, Ordering::Relaxed);
+                    if error.is_about_credentials() {
+                        _ = refusal
+                            .set(format!("instance {} refuses this host: {error}", instance.id));
+                    }
                     format!("cannot be reached: {error}")
                 }
                 Err(_) => "does not answer".to_owned(),
             };
             Err(Error::Failed(format!("instance {} {why}", instance.id)))
         };
-        let Some(id) = instance else {
-            let attempts = deployment.config.instances.iter().map(|it| Box::pin(attach(it)));
-            let none = |_| match is_outdated.load(Ordering::Relaxed) {
-                true => Error::Failed(Self::OUTDATED.into()),
-                false => Error::Failed("no instance is serving; see `conclave status`".into()),
-            };
-            return select_ok(attempts).await.map(|(session, _)| session).map_err(none);
+        let wanted =
+            deployment.config.instances.iter().filter(|it| instance.is_none_or(|id| id == it.id));
+        let attempts = Vec::from_iter(wanted.map(|it| Box::pin(attach(it))));
+        if let Some(id) = instance.filter(|_| attempts.is_empty()) {
+            return Err(Error::Failed(conclave_cluster::Error::UnknownNode(id).to_string()));
+        }
+        let explain = |last| match (instance, refusal.get()) {
+            (Some(_), _) => last,
+            _ if is_outdated.load(Ordering::Relaxed) => Error::Failed(Self::OUTDATED.into()),
+            (_, Some(refusal)) => Error::Failed(format!(
+                "{refusal}. The cluster may well be serving: copy its current secrets here"
+            )),
+            _ => Error::Failed("no instance is serving; see `conclave status`".into()),
         };
-        let unknown = || Error::Failed(conclave_cluster::Error::UnknownNode(id).to_string());
-        attach(deployment.config.instance(id).ok_or_else(unknown)?).await
+        select_ok(attempts).await.map(|(session, _)| session).map_err(explain)
     }
 
     /// Has this instance alone verify the disk group and the database, for as long as that takes.

@@ -1,5 +1,6 @@
 //! An instance's part in a check: the requests that it answers.
 
+use conclave_compaction::Problem;
 use conclave_pages::ring_of_file;
 use conclave_runs::RunMeta;
 use conclave_session::check::{Failure, Listed, Opening, Part};
@@ -74,7 +75,7 @@ pub(crate) async fn answer(
         Request::Runs { repair, runs } => {
             let (outset, mut report) = (group.outset().await?, CheckReport::default());
             for (tree, run) in runs {
-                let problem = stack.compactor.check_run(tree, run, repair).await;
+                let problem = stack.compactor.check_run(format!("tree {tree}"), run, repair).await;
                 if let Some(it) = problem.map_err(|error| Error::Failed(error.to_string()))? {
                     report.note("runs", it.description, it.is_repaired);
                 }
@@ -97,6 +98,10 @@ pub(crate) async fn answer(
         Request::Conclude { repair, mut report } => {
             let outset = group.outset().await?;
             check_records(stack, repair, &mut report).await?;
+            let kept = check_kept_runs(stack, repair).await;
+            for it in report.unless_damaged(("runs", repair), kept)?.into_iter().flatten() {
+                report.note("runs", it.description, it.is_repaired);
+            }
             stack.runtime.probe("check: the logs are next");
             check_redo(stack, repair, &mut report).await?;
             report.leave_out(group.disks_left_out_since(&outset).await?);
@@ -168,13 +173,25 @@ async fn list_runs(
     }
     let runs = stack.compactor.runs_to_check(repair).await;
     let runs = report.unless_damaged(("runs", repair), runs)?.unwrap_or_default();
-    (report.runs, report.unlisted_runs) = (runs.listed.len() as u64, runs.unlisted);
+    (report.runs, report.unlisted_runs) = (runs.listed.len() as u64, runs.unlisted.len() as u64);
     for (_, run) in &runs.listed {
         report.run_bytes += run.bytes();
         report.entries += run.digest.entries;
     }
     runs.problems.into_iter().for_each(|problem| report.note("runs", problem, false));
     Ok(runs.listed)
+}
+
+/// Those that no tree lists any more, and that an archive, a standby cluster or a slot has yet to copy.
+async fn check_kept_runs(stack: &Stack, repair: bool) -> anyhow::Result<Vec<Problem>> {
+    let mut problems = Vec::new();
+    for id in stack.compactor.runs_to_check(false).await?.unlisted {
+        if let Some(run) = conclave_stream::kept_run(&stack.database, id).await? {
+            let meta = run.meta().clone();
+            problems.extend(stack.compactor.check_run("the change stream", meta, repair).await?);
+        }
+    }
+    Ok(problems)
 }
 
 async fn check_records(stack: &Stack, repair: bool, report: &mut CheckReport) -> Result<(), Error> {

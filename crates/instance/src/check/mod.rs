@@ -44,7 +44,7 @@ pub struct CheckReport {
     pub trees: u64,
     pub runs: u64,
     pub run_bytes: u64,
-    /// Runs that are still being written, or wait to be deleted. They are not checked.
+    /// Runs that no tree lists. Only those are checked that are kept for a reader of the change stream.
     pub unlisted_runs: u64,
     /// Rows and index entries, in leaves and in runs. Those that newer ones hide count too.
     pub entries: u64,
@@ -115,13 +115,13 @@ pub async fn run(
     (repair, only): (bool, Option<NodeId>),
     progress: &Watched<Progress>,
 ) -> Result<CheckReport, Error> {
-    let mut first = Session::attach(runtime, deployment, only).await?;
+    let deployment = deployment.brought_up_to_date(runtime).await;
+    let mut first = Session::attach(runtime, &deployment, only).await?;
     let config = deployment.cluster_config(&Default::default());
     let view = conclave_cluster::observe(runtime, &config).await.ok().and_then(|it| it.view);
     if view.is_none_or(|view| view.level < Level::V0_6) {
         return first.check(repair).await;
     }
-    let deployment = deployment.with_newcomers(runtime).await;
     let crew = &Crew::of_cluster(runtime, &deployment, only).await;
     Lead { runtime, crew, repair, progress }.run().await
 }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use conclave_backup::{Error, Goal, MemoryStore, Route};
 use conclave_instance::Stop;
 use conclave_instance::admin::Session;
+use conclave_instance::backup::Cluster;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_simulator::{World, simulate};
+use conclave_storage::{NewDisk, Reshape};
 use conclave_stream::{Applier, Break};
 use conclave_tree::{Operation, Row};
-use conclave_types::{Direction, NodeId};
+use conclave_types::{Direction, DiskId, NodeId};
 
 use crate::archive_rules::{run, start};
 use crate::archives::{Archive, restore};
@@ -247,4 +249,52 @@ fn rows_can_be_applied_again_after_their_tree_was_half_destroyed() {
         assert!(forest.trees().await.unwrap().iter().all(|it| it.id != tree));
     })
     .assert_reached(&["applier: a tree was found half destroyed"]);
+}
+
+/// The command never hears of the change: it has only the configuration that it began with.
+#[test]
+fn a_command_follows_the_cluster_onto_new_disks_and_instances() {
+    simulate(0..3, async |world: World| {
+        let mut cluster = crate::drains::start_on(&world, (1, 3), |_| {}).await;
+        world.heal();
+        let runtime = world.runtime();
+        let command = Cluster::new(&runtime, &cluster.deployment);
+        let look = async || conclave_standby::look(&command, &Default::default()).await;
+        let keep_looking = async {
+            loop {
+                _ = look().await;
+                world.sleep(SECOND).await;
+            }
+        };
+        let replace_all = async {
+            for old in 1..=3 {
+                replace_disk(&mut cluster, DiskId(old), DiskId(old + 10)).await;
+            }
+            cluster.add_instance(2);
+            world.until(PATIENCE, || cluster.stack(2).is_some()).await;
+            cluster.node(1).kill();
+        };
+        tokio::select! { biased; () = replace_all => {}, () = keep_looking => {} }
+        world.within(PATIENCE, async { while look().await.is_err() {} }).await;
+    });
+}
+
+async fn replace_disk(cluster: &mut SimulatedCluster, old: DiskId, new: DiskId) {
+    let (world, config) = (cluster.world.clone(), &cluster.deployment.config);
+    let disk = config.next_disk(new, Some(&format!("disk{new}")), Some(old));
+    cluster.add_disk_server(&disk);
+    let (address, failure_group) = (disk.address.to_string(), disk.failure_group);
+    let capacity_bytes = disk.size.0;
+    let add = Some(NewDisk { id: new, address, failure_group, capacity_bytes, holds_data: true });
+    let request = Reshape { add, remove: Some(old), ..Reshape::default() };
+    let runtime = world.runtime();
+    let mut session = Session::attach(&runtime, &cluster.deployment, None).await.unwrap();
+    session.reshape(request).await.unwrap();
+    while session.rebalancing().await.unwrap().is_some() {
+        world.sleep(SECOND).await;
+    }
+    cluster.disk(old.0).kill();
+    let config = &mut cluster.deployment.config;
+    config.disks.retain(|it| it.id != old);
+    config.disks.push(disk);
 }

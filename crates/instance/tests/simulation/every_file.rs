@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use conclave_instance::admin::Session;
 use conclave_instance::scrub::Order;
 use conclave_instance::testing::{Role, SimulatedCluster};
 use conclave_instance::{Settings, Stack};
@@ -183,6 +184,26 @@ async fn keep_runs_for_a_reader(world: &World) -> SimulatedCluster {
     world.until(PATIENCE, || world.probe_count("stream: a run was kept") > 0).await;
     world.sleep(SECOND).await;
     cluster
+}
+
+#[test]
+fn a_check_finds_damage_in_a_run_that_only_a_reader_needs() {
+    simulate(0..2, async |world: World| {
+        let cluster = &keep_runs_for_a_reader(&world).await;
+        let (stack, runtime) = (cluster.stack(1).unwrap(), world.runtime());
+        let file = file_of(stack.clone(), "run").await;
+        let mut session = Session::attach(&runtime, &cluster.deployment, None).await.unwrap();
+        assert!(session.check(false).await.unwrap().sound);
+        let copies = file.extents().next().unwrap();
+        for (count, copy) in (1..).zip(copies.iter()) {
+            let start = u64::from(copy.extent) * stack.group.extent_size();
+            let offset = conclave_disk::RESERVED_BYTES + start + BLOCK_SIZE as u64;
+            cluster.drive(copy.disk.0).poke(offset, &[7; BLOCK_SIZE]);
+            let report = session.check(count == copies.len()).await.unwrap();
+            let is_named = report.problems.iter().any(|it| it.description.contains("stream"));
+            assert!(is_named && !report.sound, "{report:?}");
+        }
+    });
 }
 
 #[test]

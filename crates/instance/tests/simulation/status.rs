@@ -177,3 +177,18 @@ fn jobs_that_stand_still_are_named_with_their_waits_but_not_a_wait_for_a_lock() 
         );
     });
 }
+
+#[test]
+fn a_cluster_that_refuses_the_observers_key_is_not_called_down() {
+    simulate(0..1, |world| async move {
+        let (cluster, runtime) = (start(&world, 2).await, world.runtime());
+        let mut outdated = cluster.deployment.clone();
+        outdated.credentials = conclave_transport::Credentials::new(outdated.config.id, [8; 32]);
+        let status = Status::glance(&runtime, &outdated, 5 * SECOND).await.unwrap();
+        assert_eq!(status.serving, None);
+        assert!(status.instances.iter().all(|it| it.state == InstanceState::Unknown));
+        assert!(status.disks.iter().all(|it| it.state == DiskState::Unknown));
+        let session = conclave_instance::admin::Session::attach(&runtime, &outdated, None).await;
+        assert!(session.err().unwrap().to_string().contains("the same cluster secret"));
+    });
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_backup::{Refusal, Source};
 use conclave_instance::Settings;
+use conclave_instance::admin::Session;
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::{Bug, Task, Watched};
@@ -218,6 +219,33 @@ fn switchovers_lose_nothing_and_stop_writes_only_briefly() {
     simulate(0..4, there_and_back)
         .assert_reached(&["standby: a row was compared while it changed"]);
     catch_bug_by(Bug("SwitchoverSkipsTheEnd"), &["was lost", "differs"], 0..4, there_and_back);
+}
+
+async fn check_beside_batches(world: World) {
+    let Sites { first, second, .. } = &Sites::start(&world).await;
+    run(first, 1, "CREATE INDEX ON counts (n)").await;
+    let update = async {
+        loop {
+            run(first, 1, "UPDATE counts SET n = n + 1").await;
+        }
+    };
+    let check = async {
+        let runtime = world.runtime();
+        let mut session = Session::attach(&runtime, &second.deployment, None).await.unwrap();
+        for _ in 0..12 {
+            let report = session.check(false).await.unwrap();
+            assert!(report.sound, "a sound standby has {:?}", report.problems);
+        }
+    };
+    let _relay = keep_relaying(first, second, false);
+    tokio::select! { biased; () = check => {}, () = update => {} }
+}
+
+#[test]
+fn a_check_of_a_standby_sees_no_batch_that_is_half_applied() {
+    simulate(0..3, check_beside_batches);
+    let bug = Bug("SnapshotOpensWithinBatch");
+    catch_bug_by(bug, &["a sound standby has"], 0..12, check_beside_batches);
 }
 
 #[test]
