@@ -23,8 +23,12 @@ pub(super) struct Move {
 }
 
 impl Move {
+    pub fn takes_a_disk(&self) -> bool {
+        self.state == DiskState::Offline
+    }
+
     pub fn takes_a_disk_from(&self, node: &NodeEvidence, settings: &Settings) -> bool {
-        self.state == DiskState::Offline && !node.disk(self.disk).is_lost(settings)
+        self.takes_a_disk() && !node.disk(self.disk).is_lost(settings)
     }
 
     pub fn apply(self, draft: &mut Record) {

@@ -43,7 +43,7 @@ pub(crate) fn judge(
     settings: &Settings,
     hindsight: impl FnOnce() -> Hindsight,
 ) -> Option<Verdict> {
-    let Roll { evicted, rules, staying, mut admitted, contenders } =
+    let Roll { evicted, rules, staying, mut admitted, contenders, able } =
         nodes::call_roll(base, evidence, settings);
     // Members speak for the cluster. Newcomers do only when no member is left.
     let judges: &[&NodeEvidence] = if staying.is_empty() { &admitted } else { &staying };
@@ -54,6 +54,15 @@ pub(crate) fn judge(
     // newcomers would be members of a cluster that cannot work, and could not found a better one.
     if disks::keeps_a_lost_disk(&base.view, &evidence.disks, &moves, settings) {
         admitted.clear();
+        // A decided epoch is never undone. One that has lost data itself would spoil the copies, or evict the members,
+        // with which the others can go on.
+        let is_unable = base.member_with(evidence.me).is_some_and(|me| !able.contains(&me));
+        if is_unable && !evidence.ignores_zones {
+            if evicted.iter().any(|eviction| able.contains(&eviction.member)) {
+                return None;
+            }
+            moves.retain(|it| !it.takes_a_disk());
+        }
     }
     let is_idle = evicted.is_empty() && admitted.is_empty() && moves.is_empty();
     if is_idle || staying.is_empty() && admitted.is_empty() {

@@ -29,6 +29,8 @@ pub(super) struct Roll<'a> {
     pub admitted: Vec<&'a NodeEvidence>,
     /// See [`Court::contenders`].
     pub contenders: Vec<&'a NodeEvidence>,
+    /// The members, evicted or not, that could do without all the disks that they have lost.
+    pub able: Vec<Member>,
 }
 
 pub(super) struct Eviction {
@@ -45,7 +47,9 @@ pub(super) fn call_roll<'a>(
     let court = Court { base, evidence, settings };
     let (members, newcomers): (Vec<_>, Vec<_>) =
         evidence.nodes.iter().partition(|node| base.member_with(node.member_info.token).is_some());
-    let mut roll = Roll { staying: members, ..Roll::default() };
+    let able = members.iter().filter(|node| court.could_work_alone(node));
+    let able = able.map(|node| node.member_info.member).collect();
+    let mut roll = Roll { staying: members, able, ..Roll::default() };
     for Detector { rule, timeout, apply } in RULES {
         let Some(timeout) = timeout(settings) else { continue };
         apply(&court, &mut roll, timeout);

@@ -199,6 +199,34 @@ fn a_split_keeps_the_site_that_has_all_the_data() {
     assert!(failure.contains("cannot work"), "{failure}");
 }
 
+/// The instances still hear each other. Site 1 lacks a disk, and may be lost for good a little later.
+async fn cut_the_storage_link(world: World) {
+    world.heal();
+    let (instances, is_lost) = ([3, 4, 5, 2][world.seed() as usize % 4], world.seed() % 8 >= 4);
+    let cluster = start_as(&world, stretched(instances, 6), |_| {}).await;
+    heal(&cluster);
+    cluster.disk(5).kill();
+    world.sleep(world.random_duration(2 * SECOND..3 * SECOND)).await;
+    for instance in 1..=instances {
+        for disk in (1..=6).filter(|disk| disk % 2 != instance % 2) {
+            world.cut(&cluster.node(instance), &cluster.disk(disk));
+        }
+    }
+    if is_lost {
+        world.sleep(world.random_duration(SECOND..6 * SECOND)).await;
+        lose(&cluster, 1, Loss::Power);
+    }
+    let commit = world.runtime().timeout(10 * SECOND, time_a_commit(&cluster, 2)).await;
+    assert!(commit.is_ok(), "the site with all the data cannot work");
+}
+
+#[test]
+fn a_cut_between_the_sites_disks_keeps_the_site_that_has_all_the_data() {
+    simulate(0..16, cut_the_storage_link);
+    let failure = catch_bug(Bug("SplitIgnoresZones"), 0..1, cut_the_storage_link);
+    assert!(failure.contains("cannot work"), "{failure}");
+}
+
 /// The side with the lowest instance lacks both disks of a pair, and either side reaches most votes.
 async fn split_without_sites(world: World) {
     world.heal();
