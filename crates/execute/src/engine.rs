@@ -198,7 +198,7 @@ impl Engine {
                 samples: Samples::default(),
                 losers: Arc::default(),
                 retry_counts: RetryCounts::default(),
-                statistics: Statistics::new(runtime.wall_clock()),
+                statistics: Statistics::new(router.database().clock().day().now()),
                 feed: Default::default(),
                 outcomes: Default::default(),
                 locks: Locks::start(router.database()),

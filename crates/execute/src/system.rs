@@ -104,7 +104,7 @@ pub async fn read(
 /// A role sees of other roles' sessions only that they are there.
 async fn activity(executor: &mut Executor<'_>, rows: &mut Rows<'_>) -> Flow<()> {
     let reports = survey(executor).await?;
-    let now = timestamp_of(executor.engine.runtime().wall_clock());
+    let now = timestamp_of(executor.engine.database().clock().day().now());
     let ago = |age: Duration| Value::TimestampTz(now - age.as_micros() as i64);
     for report in &*reports {
         let rights = executor.rights();

@@ -122,7 +122,7 @@ async fn answer(engine: &Engine, question: &Question) -> Answer {
         return Answer::Counts(engine.statement_counts());
     }
     if let Question::ResetCounts = question {
-        engine.statistics().clear(engine.runtime().wall_clock());
+        engine.statistics().clear(engine.database().clock().day().now());
         return Answer::Noted;
     }
     if let Question::Cancel(pid, secret) = *question {

@@ -57,13 +57,13 @@ impl Subject for Vitals {
         scrubbed.inspect(|state| scrub(&mut page, state));
         if view.control == stack.membership.me() && stack.membership.in_contact() {
             cluster(&mut page, &view);
-            standbys(&mut page, &stack, self.runtime.wall_clock().into());
+            standbys(&mut page, &stack, stack.pages.clock().day().now().into());
             last_eviction(&mut page, &stack.membership.history());
 
             stack
                 .stream
                 .status()
-                .inspect(|it| backups(&mut page, it, self.runtime.wall_clock().into()));
+                .inspect(|it| backups(&mut page, it, stack.pages.clock().day().now().into()));
             if let Ok(Ok(usage)) = self.runtime.timeout(USAGE_PATIENCE, stack.group.status()).await
             {
                 space(&mut page, &usage);

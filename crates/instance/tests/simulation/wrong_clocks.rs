@@ -755,3 +755,18 @@ fn a_wrong_clock_stays_overruled_while_its_instance_is_alone() {
         }
     });
 }
+
+#[test]
+fn sessions_have_their_true_ages_on_an_instance_whose_clock_is_wrong() {
+    simulate(0..2, async |world: World| {
+        let cluster = start(&world, 2, |_| {}).await;
+        cluster.node(1).jump_wall_clock([-600, 600][world.seed() as usize % 2]);
+        let mut other = crate::drains::connect(&cluster, 2).await.unwrap();
+        crate::drains::ask(&mut other, "BEGIN; SELECT 1").await;
+        let ages =
+            "SELECT abs(extract(epoch FROM now() - xact_start))::bigint FROM pg_stat_activity
+            WHERE xact_start IS NOT NULL";
+        let ages = query(&cluster, 1, ages).await;
+        assert!(ages.len() == 2 && ages.iter().all(|&age| age < 5), "{ages:?}");
+    });
+}

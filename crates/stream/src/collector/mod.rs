@@ -141,7 +141,7 @@ impl Collector {
     }
 
     fn now(&self) -> Time {
-        self.runtime().wall_clock().into()
+        self.pages.clock().day().now().into()
     }
 
     /// Only for the tasks of [`Self::collect`].
