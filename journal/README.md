@@ -1191,3 +1191,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [`check` passed damage, and reported damage that was not there](bugs/check-said-more-and-less-than-was-true.md)
 - [A restore aborted on disks that held an unfinished one of a later level](bugs/a-restore-of-an-earlier-level-aborted.md)
 - [Changed tests of 0.7.0: snapshots and the configuration](checks/changed-tests-0.7.0-snapshots.md)
+- [A site that had lost data took the other site's disks offline](bugs/a-site-without-all-data-spoiled-the-other.md)
+- [`standby promote` without its flag made a second primary](bugs/a-question-promoted-a-cluster.md)
+- [A narrow link stopped a standby for good](bugs/a-narrow-link-stopped-the-standby.md)
+- [One wrong clock aged every session in `pg_stat_activity`](bugs/a-wrong-clock-aged-every-session.md)

@@ -12,7 +12,7 @@ use conclave_instance::Directory;
 use conclave_instance::backup::Cluster;
 use conclave_instance::status::Status;
 use conclave_runtime::{Runtime, Watched};
-use conclave_standby::{Comparison, Error, Pair, Peer, Settings};
+use conclave_standby::{Comparison, Error, Pair, Peer, Settings, promote_as_seen};
 use conclave_stream::Kind;
 use serde_json::json;
 
@@ -224,7 +224,7 @@ async fn promote(runtime: &Runtime, cluster: &dyn Peer, accepts_loss: bool) -> R
     }
     };
     if standing.role == Role::Primary {
-        let earlier = conclave_standby::promote(runtime, cluster, &Settings::default()).await?;
+        let earlier = promote_as_seen(runtime, (cluster, &standing), &Settings::default()).await?;
         let loss = earlier.map(|it| format!(" {}", loss(Some(it)))).unwrap_or_default();
         return print(format_args!("The cluster is the primary already.{loss}\n"));
     } else if !accepts_loss {
@@ -233,7 +233,7 @@ async fn promote(runtime: &Runtime, cluster: &dyn Peer, accepts_loss: bool) -> R
             "nothing was changed; see that the other cluster stays stopped, and then give --accept-loss"
         );
     }
-    let progress = conclave_standby::promote(runtime, cluster, &Settings::default()).await;
+    let progress = promote_as_seen(runtime, (cluster, &standing), &Settings::default()).await;
     let progress = progress.map_err(|error| match error {
         Error::ForNow(why) => {
             conclave_instance::admin::Error::Unknown(format!("{why}; run the command again")).into()

@@ -72,8 +72,9 @@ impl Formatting {
         // An empty database must not quietly take the place of one that was being restored.
         ensure!(
             !membership.is_restore() || aim != Aim::Empty(UnfinishedRestore::Refuse),
-            "the disks hold an unfinished restore; run `conclave restore` again, or make an empty \
-             database with `conclave format --discard-restore`"
+            "the disks hold an unfinished restore; run the command that was interrupted again: \
+             `conclave standby create` for a standby, and otherwise `conclave restore`. Or make an \
+             empty database with `conclave format --discard-restore`"
         );
         if let Aim::Restore { backup } = aim
             && !membership.view().storage_root.is_empty()

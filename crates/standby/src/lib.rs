@@ -47,7 +47,7 @@ pub use conclave_stream::{Error, Result};
 pub use follower::{Bookmark, Progress, check_stream_file};
 pub use pair::{Pair, Peer, follow, forget, look, require_level_of_standbys};
 pub use service::{Order, Reply, Service, Standing, TreeNames};
-pub use switchover::promote;
+pub use switchover::{promote, promote_as_seen};
 
 /// Sizes and times. No promise depends on any of them.
 #[derive(Clone, Debug)]

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,9 @@ use crate::{Error, Order, Progress, Result, Settings, Standing, decode, for_now,
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 const LEVEL_PERIOD: Duration = Duration::from_secs(1);
+
+/// For one delivery. It allows the largest commit on a link of 1 Mbit/s.
+const CARRYING_PATIENCE_MAX: Duration = Duration::from_secs(600);
 
 /// A refusal may come of what another command has just done. It is believed once it has come so often in a row.
 const REFUSALS_MAX: usize = 5;
@@ -126,8 +130,12 @@ pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> 
         let attempt = async {
             let is_reversed = look(&*pair.primary, &pair.settings).await?.role == Role::Standby;
             let pair = if is_reversed { pair.reversed() } else { pair.clone() };
+            // The first is only a look, which succeeds even if nothing can be carried.
+            let has_looked = AtomicBool::new(false);
             let note = |progress: &Progress| {
-                state.set(Ok((pair.standby.name(), progress.clone())));
+                if has_looked.swap(true, Ordering::Relaxed) {
+                    state.set(Ok((pair.standby.name(), progress.clone())));
+                }
                 false
             };
             let followed = pair.followed().await?;
@@ -270,6 +278,38 @@ impl Pair {
         ))
     }
 
+    /// For a request that carries rows, which a narrow link may take long over. It gets twice the time that the
+    /// last one took, and twice as much again whenever that runs out.
+    async fn carry<T, F: Future<Output = Result<T>>>(
+        &self,
+        last_took: &mut Duration,
+        attempt: impl Fn(Duration) -> F,
+    ) -> Result<T> {
+        let mut patience = self.settings.request_patience.max(2 * *last_took);
+        loop {
+            let (began, outcome) = (self.runtime.now(), attempt(patience).await);
+            *last_took = self.runtime.now() - began;
+            let has_run_out = matches!(outcome, Err(Error::ForNow(_))) && *last_took >= patience;
+            if !has_run_out || patience >= CARRYING_PATIENCE_MAX {
+                return outcome;
+            }
+            // One that has fallen silent is no narrow link.
+            self.standings().await?;
+            self.runtime.probe("standby: a delivery got more time");
+            patience *= 2;
+        }
+    }
+
+    async fn deliver(
+        &self,
+        followed: u64,
+        errand: Errand,
+        last_took: &mut Duration,
+    ) -> Result<Progress> {
+        let command = Command::Follower(followed, errand);
+        self.carry(last_took, |patience| ask(&*self.standby, command.clone(), patience)).await
+    }
+
     async fn relay_once(
         &self,
         followed: u64,
@@ -280,29 +320,31 @@ impl Pair {
         if let Some((attached, from)) = progress.wants.clone() {
             // Without a name it breaks nobody if the run is gone, which it is once another relay has brought it.
             let request = Request::Slice { reader: String::new(), attached, from };
-            let slice = fetch(&*self.primary, request, self.settings.request_patience).await?;
-            return self.errand(followed, Errand::Slice(slice)).await;
+            let fetching = |patience| fetch(&*self.primary, request.clone(), patience);
+            let slice = self.carry(&mut reading.fetch_took, fetching).await?;
+            return self.deliver(followed, Errand::Slice(slice), &mut reading.delivery_took).await;
         }
         if reading.after != after {
-            *reading = Reading { after, level: reading.level, ..Reading::default() };
+            (reading.after, reading.place, reading.ahead) = (after, None, None);
         }
-        let read = |after, place| {
-            self.ask_primary::<Delivery>(Request::Read { reader: reader.clone(), after, place })
+        let read = async |after, place, took: &mut Duration| {
+            let request = Request::Read { reader: reader.clone(), after, place };
+            let fetching = |patience| ask_stream(&*self.primary, request.clone(), patience);
+            self.carry::<Delivery, _>(took, fetching).await
         };
         let Delivery { segments, place, closed } = match reading.ahead.take() {
             Some(delivery) => delivery,
-            None => read(after, reading.place).await?,
+            None => read(after, reading.place, &mut reading.fetch_took).await?,
         };
         let last = last_link(segments.clone()).unwrap_or(after);
         if last != after && reading.level < Some(Level::CURRENT) {
             reading.level = Some(self.require_level(Error::ForNow).await?);
         }
-        let delivering =
-            self.errand::<Progress>(followed, Errand::Segments { after, segments, closed });
-        let ahead = OptionFuture::from(closed.is_none().then(|| read(last, place)));
-        let (now, ahead) = tokio::join!(biased; delivering, ahead);
-        *reading =
-            Reading { after: last, place, ahead: ahead.and_then(Result::ok), level: reading.level };
+        let errand = Errand::Segments { after, segments, closed };
+        let delivering = self.deliver(followed, errand, &mut reading.delivery_took);
+        let ahead = closed.is_none().then_some(read(last, place, &mut reading.fetch_took));
+        let (now, ahead) = tokio::join!(biased; delivering, OptionFuture::from(ahead));
+        (reading.after, reading.place, reading.ahead) = (last, place, ahead.and_then(Result::ok));
         let now = now?;
         if now != *progress {
             let (link, through) = (now.applied, now.through);
@@ -324,6 +366,8 @@ struct Reading {
     ahead: Option<Delivery>,
     /// The standby's, when it was last asked.
     level: Option<Level>,
+    fetch_took: Duration,
+    delivery_took: Duration,
 }
 
 /// The standby is the judge of any flaw.

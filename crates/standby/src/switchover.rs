@@ -128,7 +128,8 @@ impl Pair {
             None => self.relay_through(timeline, last).await?,
         };
         let handover = Some((last, Kind::Standby.reader(&self.primary.name())));
-        self.insist(|| make_primary(&*self.standby, handover.clone(), &self.settings)).await?;
+        self.insist(|| make_primary(&*self.standby, timeline, handover.clone(), &self.settings))
+            .await?;
         Ok(self.runtime.now() - began)
     }
 
@@ -143,13 +144,13 @@ impl Pair {
     }
 }
 
-/// Returns how far it had come, unless it was the primary already.
+/// Promotes it only as a standby of the `followed` timeline. Returns how far it had come, if it knows.
 async fn make_primary(
     peer: &dyn Peer,
+    followed: u64,
     handover: Option<(Link, String)>,
     settings: &Settings,
 ) -> Result<Option<Progress>> {
-    let Some(followed) = look(peer, settings).await?.successor else { return Ok(None) };
     let promote = Command::Follower(followed, Errand::Promote(handover));
     match ask(peer, promote, settings.request_patience).await {
         // An earlier order was still under way.
@@ -166,6 +167,16 @@ pub async fn promote(
     settings: &Settings,
 ) -> Result<Option<Progress>> {
     let standing = insist(runtime, settings, || look(peer, settings)).await?;
+    promote_as_seen(runtime, (peer, &standing), settings).await
+}
+
+/// The same, for the cluster as the caller has seen it. Each order names the timeline that it followed then, so one that
+/// was the primary, or has changed places since, is left as it is.
+pub async fn promote_as_seen(
+    runtime: &Runtime,
+    (peer, standing): (&dyn Peer, &Standing),
+    settings: &Settings,
+) -> Result<Option<Progress>> {
     if let Some(successor) = standing.successor.filter(|_| standing.role == Role::Demoted) {
         // That gives it new members, and a timeline that its successor does not follow.
         let (start, lives, reader) = Default::default();
@@ -173,16 +184,10 @@ pub async fn promote(
         insist(runtime, settings, || ask::<()>(peer, follow.clone(), settings.request_patience))
             .await?;
     }
-    let progress = insist(runtime, settings, || make_primary(peer, None, settings)).await?;
-    let Some(followed) =
-        standing.successor.or(standing.timeline.parent).filter(|_| progress.is_none())
-    else {
-        return Ok(progress);
-    };
-    // The answer to an earlier order has been lost.
-    let again = Command::Follower(followed, Errand::Promote(None));
-    match insist(runtime, settings, || ask(peer, again.clone(), settings.request_patience)).await {
-        Err(Error::Refused(_)) => Ok(None),
-        progress => progress.map(Some),
+    let Some(followed) = standing.successor.or(standing.timeline.parent) else { return Ok(None) };
+    // A primary answers with the progress that it had when it was promoted.
+    match insist(runtime, settings, || make_primary(peer, followed, None, settings)).await {
+        Err(Error::Refused(_)) if standing.role == Role::Primary => Ok(None),
+        progress => progress,
     }
 }

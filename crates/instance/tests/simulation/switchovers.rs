@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_backup::{Refusal, Source};
+use conclave_cluster::Role;
 use conclave_instance::Settings;
 use conclave_instance::admin::Session;
 use conclave_instance::config::Layout;
@@ -291,6 +292,52 @@ fn a_switchover_goes_on_after_any_fault_at_any_step() {
         switch_over(second, first).await;
         clients.finish(first).await;
         demand_equality(first, second).await;
+    });
+}
+
+#[test]
+fn a_backlog_gets_through_a_link_that_takes_long_over_each_delivery() {
+    simulate(0..2, async |world: World| {
+        let Sites { first, second, .. } = &Sites::start_with(&world, |_| {}).await;
+        let noise = "SELECT sha512(i::text::bytea) FROM generate_series(1, 300) i";
+        run(first, 1, "CREATE TABLE noise (body bytea)").await;
+        for _ in 0..20 {
+            run(first, 1, &format!("INSERT INTO noise {noise}")).await;
+        }
+        let relay = world.process("relay");
+        world.limit_link_speed(&relay, 16 << 10);
+        let (runtime, state) = (relay.boot(), Watched::new(Err(Error::ForNow(String::new()))));
+        let pair = pair_of(&runtime, first, second);
+        let _relaying =
+            runtime.spawn_owned(async move { conclave_standby::follow(pair, &state).await });
+        world.sleep(240 * SECOND).await;
+        assert_eq!(query(second, 1, "SELECT count(*) FROM noise").await, [6000]);
+    })
+    .assert_reached(&["standby: a delivery got more time"]);
+}
+
+/// As for `standby promote` without its flag, which only asks a primary how it became one.
+#[test]
+fn a_cluster_that_was_seen_as_the_primary_is_not_promoted_once_it_has_changed_places() {
+    simulate(0..3, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        switch_over(first, second).await;
+        let (pair, runtime) = (sites.pair().reversed(), world.runtime());
+        let seen = conclave_standby::look(&*pair.primary, &pair.settings).await.unwrap();
+        let ask = async || {
+            let cluster = (&*pair.primary, &seen);
+            let told = conclave_standby::promote_as_seen(&runtime, cluster, &pair.settings).await;
+            assert_eq!(told, Ok(None));
+        };
+        let keep_asking = async {
+            loop {
+                ask().await;
+            }
+        };
+        tokio::select! { biased; () = switch_over(second, first) => {}, () = keep_asking => {} }
+        ask().await;
+        let roles = [first.status().await.role, second.status().await.role];
+        assert_eq!(roles, [Role::Primary, Role::Standby].map(Some));
     });
 }
 

@@ -1,0 +1,11 @@
+# A narrow link stopped a standby for good
+
+**Who found it.** An independent test of the standby cluster, on 0.6.0.
+
+**How it showed.** With a backlog of 12 MB and a link of 6 Mbit/s, `standby follow` carried the same 8 MiB again and again, and kept saying that it was relaying.
+
+**Cause.** Each request had a fixed 10 s. The look with which each new attempt begins then passed for a recovery, so the trouble was never printed.
+
+**Fix.** All requests that carry rows go through `Pair::carry`. Each gets twice the time that the last one took, and twice as much again if that runs out while both clusters still answer. Only a delivery counts as relaying.
+
+**Test.** `switchovers::a_backlog_gets_through_a_link_that_takes_long_over_each_delivery`.
