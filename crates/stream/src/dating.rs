@@ -5,6 +5,8 @@
 //! which instant of the tick that was, or which time was right. So the next period begins at the end of that tick,
 //! perhaps earlier than the last one ended, and the moments between them belong to neither.
 //!
+//! So does a member that finds its steady time far behind the others'. Nobody knows which of its commits came after its clocks had stopped.
+//!
 //! A slew of most clocks changes the lead steadily, and is no step. Each commit then gets the lead of its own instant.
 //! But nobody knows either at which instant a slew has begun, ended or changed its pace, so that does end a period.
 //!
@@ -132,6 +134,8 @@ pub(crate) struct Clocks {
     pub ended: u64,
     /// That of each member, in rising order.
     pub leads: Vec<(i64, Member)>,
+    /// The last steady time at which a member found that it had been behind, if any has.
+    pub lagged_until: u64,
 }
 
 /// The appendix of a segment or an opening.
@@ -190,7 +194,9 @@ impl Dating {
         if do_most_agree && leads.len() > 1 {
             self.witnesses = agreeing.collect();
         }
-        let has_stepped = !is_steady || self.closed.since(began) >= STEP_MIN;
+        let lag_end = slew.time_at(clocks.lagged_until, lead);
+        let has_lagged = clocks.lagged_until > 0 && lag_end >= self.closed && lag_end > since;
+        let has_stepped = !is_steady || has_lagged || self.closed.since(began) >= STEP_MIN;
         match do_most_agree {
             true if has_stepped || since == Time::NEVER => self.period.since = ended,
             // A clock that goes on as most did before needs no other to agree.
@@ -255,7 +261,12 @@ mod tests {
     #[test]
     fn times_stay_within_their_tick_and_do_not_fall_below_those_of_the_dead() {
         let mut dating = Dating::default();
-        dating.begin_tick(&Clocks { began: 10, ended: 90, leads: of_members([0]) });
+        dating.begin_tick(&Clocks {
+            began: 10,
+            ended: 90,
+            leads: of_members([0]),
+            lagged_until: 0,
+        });
         dating.end_tick();
         let mut date = |node, generation, unix_micros| {
             let position = Position { generation: Epoch(generation), ..Position::default() };
@@ -282,7 +293,7 @@ mod tests {
         ] {
             let (now, leads) =
                 (now * second, of_members(leads.iter().map(|it| it * second as i64)));
-            dating.begin_tick(&Clocks { began: now, ended: now, leads });
+            dating.begin_tick(&Clocks { began: now, ended: now, leads, lagged_until: 0 });
             dating.end_tick();
             assert_eq!((dating.period.since.0, dating.closed.0), (since, closed * second));
         }
@@ -300,7 +311,12 @@ mod tests {
             (6, -64_000, 1_264_000),
         ] {
             let now = tick * 200_000;
-            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+            dating.begin_tick(&Clocks {
+                began: now,
+                ended: now,
+                leads: of_members([lead]),
+                lagged_until: 0,
+            });
             assert_eq!(dating.period.since.0, since);
             if tick == 3 {
                 assert_eq!(dating.slew.time_at(500_000, lead), Time(524_000));
@@ -314,7 +330,12 @@ mod tests {
     fn a_commit_is_dated_exactly_in_the_tick_in_which_a_slew_begins() {
         let mut dating = Dating::default();
         for (now, lead) in [(200_000, 0), (400_000, -8000)] {
-            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+            dating.begin_tick(&Clocks {
+                began: now,
+                ended: now,
+                leads: of_members([lead]),
+                lagged_until: 0,
+            });
         }
         let is_exact = dating.slew.time_at(300_000, dating.period.lead) == Time(300_000);
         assert!(is_exact || dating.period.since > Time(300_000), "it is misdated");
@@ -325,7 +346,12 @@ mod tests {
     fn a_short_slew_does_not_pass_for_a_steady_one() {
         let mut dating = Dating::default();
         for (now, lead) in [(200_000, 0), (400_000, -8000), (600_000, -16_000)] {
-            dating.begin_tick(&Clocks { began: now, ended: now, leads: of_members([lead]) });
+            dating.begin_tick(&Clocks {
+                began: now,
+                ended: now,
+                leads: of_members([lead]),
+                lagged_until: 0,
+            });
         }
         assert_eq!(dating.period.since, Time(616_000));
     }
@@ -334,8 +360,12 @@ mod tests {
     fn a_clock_that_was_alone_does_not_outvote_one_that_returns() {
         let mut dating = Dating::default();
         for leads in [&[0][..], &[0, 4_000_000]] {
-            let clocks =
-                Clocks { began: 1 << 30, ended: 1 << 30, leads: of_members(leads.to_vec()) };
+            let clocks = Clocks {
+                began: 1 << 30,
+                ended: 1 << 30,
+                leads: of_members(leads.to_vec()),
+                lagged_until: 0,
+            };
             dating.begin_tick(&clocks);
         }
         assert_eq!(dating.period.since, Time::NEVER);

@@ -91,7 +91,7 @@ impl Stream {
                 match call.expect("members speak one protocol") {
                     Call::Tick(round) => {
                         pace.note_round();
-                        codec::encode(&tick::answer(&pages, round).await)
+                        tick::reply(&pages, round).await
                     }
                     Call::Exchange(reading) => codec::encode(&pace.answer(asker, reading)),
                     Call::TellTime { has_stepped } => {

@@ -17,7 +17,7 @@ use conclave_mesh::Channel;
 use conclave_pages::{CommitHeader, Pages, Position, Reading};
 use conclave_redo::LogSpan;
 use conclave_runtime::{Bug, Instant};
-use conclave_types::{Member, codec};
+use conclave_types::{Level, Member, codec};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -50,10 +50,27 @@ pub(crate) struct Answer {
     /// The time of day at the instant of that reading.
     now: Time,
     log: LogSpan,
+    /// See [`conclave_pages::Clock::lagged_until`]. From level 7 on it follows the answer.
+    #[serde(skip)]
+    lagged_until: u64,
 }
 
 /// A member's part.
-pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
+pub(crate) async fn reply(pages: &Pages, round: Round) -> Vec<u8> {
+    let mut reply = codec::encode(&answer(pages, round).await);
+    if pages.membership().view().level >= Level::V0_7 {
+        codec::encode_into(&pages.clock().lagged_until(), &mut reply);
+    }
+    reply
+}
+
+fn decode_reply(reply: &[u8]) -> Result<Answer> {
+    let (answer, rest): (Result<Answer>, _) =
+        codec::decode_prefix(reply).expect("members speak one protocol");
+    Ok(Answer { lagged_until: codec::decode(rest).unwrap_or_default(), ..answer? })
+}
+
+async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
     let clock = pages.clock();
     match round {
         Round::Tell => {}
@@ -69,7 +86,7 @@ pub(crate) async fn answer(pages: &Pages, round: Round) -> Result<Answer> {
     }
     let reading = clock.fresh_reading();
     let now = Time(reading.steady_time().saturating_sub_signed(clock.lead()));
-    Ok(Answer { reading, now, log: pages.logs().span() })
+    Ok(Answer { reading, now, log: pages.logs().span(), lagged_until: 0 })
 }
 
 impl Tick {
@@ -107,7 +124,10 @@ impl Tick {
         let position = Position { generation, timestamp, index: u32::MAX };
         let boundary = CommitHeader { position, unix_micros, ..CommitHeader::default() };
         let closes_time = view.demotion.is_none();
-        Ok(Self { view, boundary, rings, clocks: Clocks { began, ended, leads }, closes_time })
+        let lagged_until = ends.iter().map(|it| it.lagged_until).fold(0, u64::max);
+        let lagged_until = if runtime.planted(Bug("StreamIgnoresLags")) { 0 } else { lagged_until };
+        let clocks = Clocks { began, ended, leads, lagged_until };
+        Ok(Self { view, boundary, rings, clocks, closes_time })
     }
 }
 
@@ -132,8 +152,7 @@ pub(crate) async fn ask_all(pages: &Pages, view: &View, round: Round) -> Result<
             runtime.sleep(Duration::from_millis(runtime.random_in(0..30))).await;
         }
         let reply = pages.membership().mesh().call(member, Channel::Stream, call).await;
-        let answer = codec::decode::<Result<Answer>>(&reply.map_err(for_now)?);
-        answer.expect("members speak one protocol").inspect(|it| pages.clock().observe(it.reading))
+        decode_reply(&reply.map_err(for_now)?).inspect(|it| pages.clock().observe(it.reading))
     };
     try_join_all(view.members.iter().copied().map(ask)).await
 }

@@ -57,7 +57,8 @@ impl Host for SimulatedHost {
         let start = START_SECONDS + state.processes[self.life.process].wall_clock_error_seconds;
         let since_1970 = (start.max(0) as u64 * 1_000_000_000 + state.now.as_nanos())
             .saturating_add_signed(state.slewed_nanos_of(self.life.process));
-        let running = SystemTime::UNIX_EPOCH + Duration::from_nanos(since_1970);
+        let running = SystemTime::UNIX_EPOCH + Duration::from_nanos(since_1970)
+            - state.processes[self.life.process].wall_clock_lag;
         state.processes[self.life.process].stopped_wall_clock.unwrap_or(running)
     }
 

@@ -54,6 +54,7 @@ pub(crate) struct ProcessState {
     /// Since when that clock has stood still.
     suspended_at: Option<Instant>,
     pub(crate) wall_clock_error_seconds: i64,
+    pub(crate) wall_clock_lag: Duration,
     pub(crate) slew: Slew,
     /// What its time of day shows, if that stands still.
     pub(crate) stopped_wall_clock: Option<SystemTime>,
@@ -92,6 +93,7 @@ impl ProcessState {
             clock_lead,
             suspended_at: None,
             wall_clock_error_seconds: 0,
+            wall_clock_lag: Duration::ZERO,
             slew: Slew::default(),
             stopped_wall_clock: None,
         }
@@ -274,6 +276,14 @@ impl Process {
         self.pause();
         let state = &mut *self.world.lock();
         state.processes[self.index].suspended_at.get_or_insert(state.now);
+    }
+
+    /// A pause of this length that none of its clocks counts, as when a hypervisor stops a guest.
+    pub async fn freeze_for(&self, length: Duration) {
+        self.suspend();
+        self.world.sleep(length).await;
+        self.world.lock().processes[self.index].wall_clock_lag += length;
+        self.resume();
     }
 
     /// Stops every task except those on [dedicated](Runtime::dedicated) threads.

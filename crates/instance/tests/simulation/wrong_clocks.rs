@@ -8,7 +8,7 @@ use conclave_backup::{Error, Goal, Refusal, Request, Route, Source, Time};
 use conclave_instance::Settings;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Watched;
-use conclave_simulator::{Process, World, simulate};
+use conclave_simulator::{NetworkPath, Process, World, catch_bug_by, simulate};
 use conclave_standby::{Order, Pair, Peer};
 use conclave_stream::ClockOwner;
 use conclave_types::{DiskId, Level, NodeId};
@@ -769,4 +769,58 @@ fn sessions_have_their_true_ages_on_an_instance_whose_clock_is_wrong() {
         let ages = query(&cluster, 1, ages).await;
         assert!(ages.len() == 2 && ages.iter().all(|&age| age < 5), "{ages:?}");
     });
+}
+
+/// Instance 1 commits early in the pause. Instance 2 is sent a commit late in it, and makes that before it hears any time.
+/// Returns a moment between the two.
+pub async fn commit_around_a_freeze(
+    cluster: &SimulatedCluster,
+    [first, second]: [&str; 2],
+) -> Time {
+    let (world, frozen) = (&cluster.world, cluster.node(2));
+    let connect = async |id| crate::drains::connect(cluster, id).await.unwrap();
+    let (mut one, mut two) = (connect(1).await, connect(2).await);
+    let delay = SECOND * 7 / 10..SECOND * 8 / 10;
+    world.delay_path(&cluster.node(1), &frozen, NetworkPath::Mesh, delay);
+    let commit = async {
+        world.sleep(20 * MILLISECOND).await;
+        assert_eq!(crate::drains::ask(&mut one, first).await.error, None);
+        world.sleep(100 * MILLISECOND).await;
+        let moment = world.runtime().wall_clock().into();
+        world.sleep(100 * MILLISECOND).await;
+        assert_eq!(crate::drains::ask(&mut two, second).await.error, None);
+        moment
+    };
+    let ((), moment) = tokio::join!(biased; frozen.freeze_for(300 * MILLISECOND), commit);
+    world.repair_network();
+    moment
+}
+
+async fn restore_to_a_moment_of_a_freeze(world: World) {
+    let cluster = &start(&world, 2, |it| {
+        (it.routing.forwarding, it.stream.tick_period) = (false, 2 * SECOND);
+    })
+    .await;
+    run(cluster, 2, "CREATE TABLE later (n int); INSERT INTO later VALUES (0)").await;
+    let archive = Archive::begin(cluster).await;
+    run(cluster, 2, "UPDATE later SET n = 0").await;
+    run(cluster, 1, &increment(1)).await;
+    let moment = commit_around_a_freeze(cluster, [&increment(1), "UPDATE later SET n = 1"]).await;
+    archive.catch_up().await;
+    if Route::plan(&*archive.files, None, Goal::At(moment)).await.is_ok() {
+        let both = format!("{SUM} UNION ALL TABLE later");
+        let restored = answer_at(&world, &archive, Goal::At(moment), &both).await;
+        assert_eq!(restored, [2, 0], "the restore is not of that moment");
+    }
+    world.sleep(5 * SECOND).await;
+    let later = Goal::At(world.runtime().wall_clock().into());
+    archive.catch_up().await;
+    assert_eq!(answer_at(&world, &archive, later, "TABLE later").await, [1]);
+}
+
+#[test]
+fn a_restore_to_a_moment_at_which_a_machine_stood_still_is_right_or_refused() {
+    simulate(0..6, restore_to_a_moment_of_a_freeze);
+    let bug = conclave_runtime::Bug("StreamIgnoresLags");
+    catch_bug_by(bug, &["not of that moment"], 0..6, restore_to_a_moment_of_a_freeze);
 }

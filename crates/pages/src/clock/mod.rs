@@ -44,6 +44,9 @@ const STEERING_MAX: i64 = 25;
 /// However often ticks come, the steering takes no more than one in so many of the time that passes.
 const STEERING_DIVISOR: u64 = 8000;
 
+/// In microseconds. A member that is behind by less has only had slow messages.
+const LAG_MIN: u64 = 10_000;
+
 const LEAPS_KEPT: usize = 16;
 
 /// Compare timestamps alone only if no member has left between them.
@@ -61,6 +64,8 @@ pub struct Clock {
     orders_stream: AtomicBool,
     /// The last generations that it has adopted, each with the timestamp that it has leapt from.
     leaps: Mutex<VecDeque<(Epoch, u64)>>,
+    /// See [`Self::lagged_until`].
+    lagged_until: AtomicU64,
     /// The uptime of the last steering.
     steered_at: AtomicU64,
     day: Day,
@@ -96,6 +101,7 @@ impl Clock {
             stamp_origin: AtomicU64::default(),
             orders_stream,
             leaps: Mutex::default(),
+            lagged_until: AtomicU64::default(),
             steered_at: AtomicU64::default(),
             day: Day::new(&runtime),
             floor: Floor::new(&runtime),
@@ -185,9 +191,23 @@ impl Clock {
         self.orders_stream.load(Ordering::Relaxed) && self.day.has_stepped()
     }
 
+    /// The steady time at which this member last learnt that it was well behind, as after a pause of its machine in
+    /// which all clocks stood still. It may have dated commits too early until then.
+    pub fn lagged_until(&self) -> u64 {
+        self.lagged_until.load(Ordering::SeqCst)
+    }
+
     fn leap_to(&self, time: u64) {
         if self.unix_micros() < time {
-            raise(&self.origin, time.saturating_sub(uptime(&self.runtime)));
+            let origin = time.saturating_sub(uptime(&self.runtime));
+            // After a suspend that its clocks have shown, it has dated no commit.
+            if origin > self.origin.load(Ordering::SeqCst) + LAG_MIN
+                && self.orders_stream.load(Ordering::Relaxed)
+                && !self.day.has_stepped()
+            {
+                raise(&self.lagged_until, time);
+            }
+            raise(&self.origin, origin);
             raise(&self.unix_micros, time);
         }
     }

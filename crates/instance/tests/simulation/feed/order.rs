@@ -347,6 +347,20 @@ fn unrelated_commits_keep_their_order_just_after_a_suspend() {
     });
 }
 
+/// Nothing on the machine shows such a pause, so its first commits afterwards are dated before it.
+#[test]
+#[should_panic(expected = "the feed has swapped commits")]
+fn known_issue_unrelated_commits_keep_their_order_after_all_of_a_machines_clocks_stood_still() {
+    simulate(0..4, async |world: World| {
+        let (cluster, mut follower) = start_apart(&world, 60 * SECOND).await;
+        let commits = ["INSERT INTO t1 VALUES ('first')", "UPDATE t2 SET n = 'second'"];
+        run(&cluster, 1, "INSERT INTO t1 VALUES ('warm')").await;
+        run(&cluster, 2, commits[1]).await;
+        crate::wrong_clocks::commit_around_a_freeze(&cluster, commits).await;
+        assert_eq!(tags(&cluster, &mut follower).await, "IUIU", "the feed has swapped commits");
+    });
+}
+
 async fn all_stop_and_their_clocks_go_back(world: World) {
     let (cluster, mut ids) = (start(&world, 2, |_| {}).await, Vec::new());
     for step in [-3600, 0, -5, -86_400, 0] {
