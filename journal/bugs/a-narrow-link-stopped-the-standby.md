@@ -8,4 +8,6 @@
 
 **Fix.** All requests that carry rows go through `Pair::carry`. Each gets twice the time that the last one took, and twice as much again if that runs out while both clusters still answer. Only a delivery counts as relaying.
 
-**Test.** `switchovers::a_backlog_gets_through_a_link_that_takes_long_over_each_delivery`.
+The same look hid every other lasting trouble, such as a standby without room, for which `follow` fetched 810 MB in 25 s. It now says so, and pauses for up to 5 s between attempts.
+
+**Tests.** `switchovers::a_backlog_gets_through_a_link_that_takes_long_over_each_delivery` and `a_relay_that_can_deliver_nothing_keeps_saying_so`.

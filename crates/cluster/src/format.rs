@@ -49,12 +49,7 @@ async fn resume(runtime: &Runtime, config: &Config, is_restore: bool) -> Result<
     let surveys = survey_every_disk(runtime, config).await?;
     let mut base = Record { is_restore, ..Record::genesis(blank_disks(config, &surveys)) };
     base.view.level = config.settings.first_level;
-    for (&disk, survey) in &surveys {
-        let Some(fence) = &survey.record else { continue };
-        let record = Record::decode(&fence.payload)?;
-        if record.formatted {
-            return Err(Error::AlreadyFormatted(disk));
-        }
+    for record in unfinished_records(&surveys)? {
         base = std::cmp::max_by_key(base, record, Record::epoch);
     }
     let joining = Membership::obtain(runtime, config, FORMATTER, Some(base));
@@ -124,6 +119,20 @@ impl Membership {
         self.agent().end("the disks are formatted");
         Ok(())
     }
+}
+
+/// Fails unless every configured disk answers, and none holds a finished format.
+pub async fn require_unformatted(runtime: &Runtime, config: &Config) -> Result<(), Error> {
+    unfinished_records(&survey_every_disk(runtime, config).await?).map(drop)
+}
+
+fn unfinished_records(surveys: &BTreeMap<DiskId, Survey>) -> Result<Vec<Record>, Error> {
+    let fences = surveys.iter().filter_map(|(&disk, it)| Some((disk, it.record.as_ref()?)));
+    let decoded = fences.map(|(disk, fence)| match Record::decode(&fence.payload)? {
+        record if record.formatted => Err(Error::AlreadyFormatted(disk)),
+        record => Ok(record),
+    });
+    decoded.collect()
 }
 
 pub(crate) async fn survey_every_disk(

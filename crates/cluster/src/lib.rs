@@ -125,7 +125,7 @@ pub use agent::clocks::DiskClocks;
 pub use change::{Change, Refusal, STORAGE_ROOT_LIMIT};
 pub use conclave_disk::{BootId, Stamp};
 pub use config::{Config, DiskConfig, NodeAddresses, Settings};
-pub use format::{format, resume_format, resume_restore};
+pub use format::{format, require_unformatted, resume_format, resume_restore};
 pub use give_up::{LogEnd, MissingDisks};
 pub use history::{DiskEvent, EpochSummary, Event, HISTORY_LENGTH, Reason, Slowness, Timing};
 pub use jobs::{Awaited, Job, JobKind, Standstill};

@@ -182,7 +182,7 @@ impl Listed {
     fn of(manifest: &Manifest) -> Self {
         Self {
             number: manifest.number,
-            instant: humantime::format_rfc3339_millis(manifest.instant).to_string(),
+            instant: humantime::format_rfc3339_micros(manifest.instant).to_string(),
             database_bytes: manifest.database_bytes(),
             backup_bytes: manifest.bytes(),
         }

@@ -82,14 +82,16 @@ pub async fn create(
         name != primary.name(),
         "both directories are of one cluster; make another with `conclave init`"
     );
-    let observe = async |it: &Deployment| {
-        conclave_cluster::observe(runtime, &it.cluster_config(&settings.cluster)).await
-    };
-    ensure!(
-        !observe(deployment).await?.formatted,
-        "its disks hold a database, and a standby never overwrites one; make a new cluster with `conclave init`"
-    );
-    let level = observe(&primary.deployment).await?.view.map(|view| view.level);
+    // The primary is about to forget what it has kept for this cluster.
+    let own = deployment.cluster_config(&settings.cluster);
+    match conclave_cluster::require_unformatted(runtime, &own).await {
+        Err(conclave_cluster::Error::AlreadyFormatted(_)) => anyhow::bail!(
+            "its disks hold a database, and a standby never overwrites one; make a new cluster with `conclave init`"
+        ),
+        outcome => outcome?,
+    }
+    let theirs = primary.deployment.cluster_config(&settings.cluster);
+    let level = conclave_cluster::observe(runtime, &theirs).await?.view.map(|view| view.level);
     if let Some(level) = level.filter(|&level| level < Level::OLDEST) {
         anyhow::bail!("in the primary, {}", conclave_cluster::Error::NeedsUpgrade(level));
     }

@@ -18,6 +18,7 @@ use crate::service::{BUSY, Command, Errand};
 use crate::{Error, Order, Progress, Result, Settings, Standing, decode, for_now, refused};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 const LEVEL_PERIOD: Duration = Duration::from_secs(1);
 
@@ -125,7 +126,7 @@ pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(
 /// Relays the stream from whichever of the two is the primary, through switchovers and all troubles that can pass.
 /// `state` gets the standby's name and progress, or else the trouble.
 pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> Result<Infallible> {
-    let mut refusals = 0;
+    let (mut refusals, mut failing_since) = (0, None);
     loop {
         let attempt = async {
             let is_reversed = look(&*pair.primary, &pair.settings).await?.role == Role::Standby;
@@ -147,8 +148,12 @@ pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> 
         if refusals == REFUSALS_MAX {
             return Err(error);
         }
+        let now = pair.runtime.now();
+        failing_since.take_if(|_| state.read(Result::is_ok));
         state.set(Err(error));
-        pair.runtime.sleep(RETRY_PAUSE).await;
+        // Each attempt may carry megabytes in vain.
+        let pause = (now - *failing_since.get_or_insert(now)) / 8;
+        pair.runtime.sleep(pause.clamp(RETRY_PAUSE, RETRY_PAUSE_MAX)).await;
     }
 }
 

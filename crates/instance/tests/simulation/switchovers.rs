@@ -15,7 +15,7 @@ use conclave_runtime::{Bug, Task, Watched};
 use conclave_simulator::{Probe, Process, World, catch_bug, catch_bug_by, simulate};
 use conclave_standby::{Error, Order, Pair, Peer, promote};
 use conclave_stream::{Break, Delivery, Kind, Request, Segment};
-use conclave_types::codec;
+use conclave_types::{Level, codec};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
@@ -45,10 +45,10 @@ pub struct Sites {
 
 impl Sites {
     pub async fn start(world: &World) -> Self {
-        Self::start_at(world, conclave_types::Level::CURRENT).await
+        Self::start_at(world, Level::CURRENT).await
     }
 
-    pub async fn start_at(world: &World, level: conclave_types::Level) -> Self {
+    pub async fn start_at(world: &World, level: Level) -> Self {
         Self::start_with(world, |it| {
             it.cluster.first_level = level;
             // With a late range for every commit, no standby could keep up.
@@ -338,6 +338,56 @@ fn a_cluster_that_was_seen_as_the_primary_is_not_promoted_once_it_has_changed_pl
         ask().await;
         let roles = [first.status().await.role, second.status().await.role];
         assert_eq!(roles, [Role::Primary, Role::Standby].map(Some));
+    });
+}
+
+#[test]
+fn creating_a_stopped_standby_again_is_refused_before_the_primary_forgets_it() {
+    simulate(0..2, async |world: World| {
+        let sites @ Sites { first, second, .. } = &Sites::start(&world).await;
+        let relay = sites.relay();
+        demand_equality(first, second).await;
+        drop(relay);
+        second.nodes().iter().chain(&second.disks()).for_each(Process::kill);
+        run(first, 1, WRITE).await;
+        let (runtime, settings) = (world.runtime(), Settings::varied(&world, 128));
+        let primary =
+            Arc::new(conclave_instance::backup::Cluster::new(&runtime, &first.deployment));
+        let source = (primary, Arc::new(conclave_backup::MemoryStore::default()) as _);
+        let (own, progress) = ((&second.deployment, &settings), Watched::default());
+        let creating = conclave_instance::standby::create(&runtime, own, source, &progress);
+        let start_disks = async {
+            world.sleep([2, 30][world.seed() as usize % 2] * SECOND).await;
+            second.disks().iter().for_each(Process::revive);
+        };
+        assert!(tokio::join!(biased; creating, start_disks).0.is_err());
+        second.nodes().iter().for_each(Process::revive);
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, second.whole()).await;
+        let _relay = sites.relay();
+        demand_equality(first, second).await;
+    });
+}
+
+#[test]
+fn a_relay_that_can_deliver_nothing_keeps_saying_so() {
+    simulate(0..1, async |world: World| {
+        let sites @ Sites { first, .. } = &Sites::start_at(&world, Level::OLDEST).await;
+        let mut session = Session::attach(&world.runtime(), &first.deployment, None).await.unwrap();
+        session.finalize(&first.deployment).await.unwrap();
+        run(first, 1, WRITE).await;
+        let state = Watched::new(Err(Error::ForNow(String::new())));
+        let watch = async {
+            world.sleep(10 * SECOND).await;
+            let relays = state.wait_for(|it| it.is_ok().then_some(()));
+            assert!(
+                world.runtime().timeout(30 * SECOND, relays).await.is_err(),
+                "it seems to relay"
+            );
+            assert!(state.get().unwrap_err().to_string().contains("upgrade finalize"));
+        };
+        let relay = conclave_standby::follow(sites.pair(), &state);
+        tokio::select! { biased; () = watch => {}, Err(error) = relay => panic!("{error}") }
     });
 }
 
