@@ -1197,3 +1197,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [One wrong clock aged every session in `pg_stat_activity`](bugs/a-wrong-clock-aged-every-session.md)
 - [A machine whose clocks had all stood still dated its commits too early](bugs/a-paused-guest-backdated-commits.md)
 - [A `standby create` that was refused ruined the standby](bugs/a-refused-create-ruined-the-standby.md)
+- [Instances that started together kept different times](bugs/instances-that-started-together-kept-two-times.md)

@@ -824,3 +824,25 @@ fn a_restore_to_a_moment_at_which_a_machine_stood_still_is_right_or_refused() {
     let bug = conclave_runtime::Bug("StreamIgnoresLags");
     catch_bug_by(bug, &["not of that moment"], 0..6, restore_to_a_moment_of_a_freeze);
 }
+
+#[test]
+fn instances_that_start_together_beside_two_disks_that_disagree_have_one_time() {
+    simulate(0..6, async |world: World| {
+        let cluster = &crate::drains::start_on(&world, (2, 3), |_| {}).await;
+        world.heal();
+        cluster.disk(3).kill();
+        world.sleep(5 * SECOND).await;
+        cluster.nodes().iter().for_each(Process::kill);
+        let wrong = 1 + world.seed() as u16 % 2;
+        [cluster.node(wrong), cluster.disk(wrong)].iter().for_each(|it| it.jump_wall_clock(3600));
+        cluster.nodes().iter().for_each(Process::revive);
+        while crate::drains::connect(cluster, 1).await.is_err()
+            || crate::drains::connect(cluster, 2).await.is_err()
+        {
+            world.sleep(SECOND / 10).await;
+        }
+        let now = "SELECT extract(epoch FROM now())::bigint";
+        let [one, other] = [query(cluster, 1, now).await[0], query(cluster, 2, now).await[0]];
+        assert!(one.abs_diff(other) <= 2, "the instances are {} s apart", one.abs_diff(other));
+    });
+}

@@ -5,7 +5,7 @@
 //!
 //! An answer only bounds a disk's clock, and a silent disk's could show anything. So the answers only bound the median, and a member
 //! changes its time no further than they rule it out. With one of three disks away and another wrong, it thus runs on as before.
-//! A newcomer has no such time to run on, and takes the other members'.
+//! A newcomer has no such time to run on, and takes the other members', or else the one that the control node chooses.
 
 mod median;
 mod member_vote;
@@ -181,15 +181,16 @@ impl Timekeeper {
         let asking = join_all(Vec::from_iter(asked.map(|&member| self.ask_member(member))));
         let (members, answers) =
             tokio::join!(biased; asking, self.ask_disks(view, disks, is_urgent));
-        let members = Vec::from_iter(members.into_iter().flatten());
+        let mut members = Vec::from_iter(members.into_iter().flatten());
+        let (clocks, voters) =
+            (Vec::from_iter(answers.values().copied()), view.vote_disks().count());
+        let is_open = Bounds::of_median(&clocks, voters).width() >= micros(WRONG_MIN);
+        if has_stepped && is_open && members.is_empty() {
+            members.extend(self.await_control_nodes_time().await);
+        }
         let so_far = self.day().agreed_origin().unwrap_or(own);
         let so_far = Bounds::of_median(&members, members.len()).nearest_to(so_far);
-        let clocks = Vec::from_iter(answers.values().copied());
-        let origin = median::choose(
-            &clocks,
-            view.vote_disks().count(),
-            median::Own { so_far, machine: own },
-        );
+        let origin = median::choose(&clocks, voters, median::Own { so_far, machine: own });
         self.note_error(ClockOwner::Instance(me.node), own.wrapping_sub(origin).cast_signed());
         for (&disk, bounds) in &answers {
             let error = bounds.nearest_to(origin).wrapping_sub(origin).cast_signed();
@@ -232,6 +233,20 @@ impl Timekeeper {
         };
         _ = self.pages.runtime().timeout(PATIENCE, listening).await;
         answers
+    }
+
+    /// Members that start together have no time to give each other. If the disks leave it open, one must choose for all.
+    async fn await_control_nodes_time(&self) -> Option<Bounds> {
+        let membership = self.pages.membership();
+        loop {
+            let control = membership.view().control;
+            if control == membership.me() || membership.is_evicted() {
+                return None;
+            } else if let Some(bounds) = self.ask_member(control).await {
+                return Some(bounds);
+            }
+            self.pages.runtime().sleep(PRECISE_ENOUGH).await;
+        }
     }
 
     /// The origin that `member` goes by. After a suspend, this also brings the steady time into step.
