@@ -98,12 +98,13 @@ fn the_texts_of_0_6_answer_as_they_did() {
 #[test]
 fn a_cluster_that_0_6_has_finalized_pays_again_and_misses_no_row() {
     let cluster = restore(&Fixture::unpack("0.6.0", "disputed"));
-    let script = "CALL pay('de-12', 'f-e e'); TABLE payments ORDER BY 1; SELECT is_plain('a-b'::text);
+    let script = "CALL pay('de-12', 'f-e e'); TABLE payments ORDER BY 1;
+        SELECT is_plain('a-b'::text), obeys('-', '[a-z-.]');
         INSERT INTO payments VALUES ('A', 'rent') ON CONFLICT (substring(note from '[a-z-.]+')) DO NOTHING;
         DELETE FROM payments;
         SELECT array_agg(id ORDER BY id) FROM letters;
         SELECT count(*) FROM codes WHERE code ~* '[A-f]';";
-    let answers = "CH-93|rent|[a-z-.]\nDE-12|f-ee|[a-z-.]\nt\n{-2,-1,1,2,3}\n5\n";
+    let answers = "CH-93|rent|[a-z-.]\nDE-12|f-ee|[a-z-.]\nt|t\n{-2,-1,1,2,3}\n5\n";
     assert_eq!(run_script(&cluster, script), answers);
 
     // Nothing new is read as before.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::bind::{bind, bind_cursor};
+use conclave_plan::bind::bind_dynamic;
 use conclave_plan::catalog::Catalog;
 use conclave_plan::memory::Charge;
 use conclave_plan::plan::{Body, Expression, Moment, Plan};
@@ -78,11 +78,14 @@ impl Interpreter<'_, '_> {
             Moment::of(&self.executor.work.context),
             Vec::from_iter(command.using.iter().map(Expression::base)),
         );
-        let bind = |catalog: &Catalog| match bind(catalog, statement, &types, Some(&now))? {
+        let bind_as = |catalog: &Catalog, is_cursor| {
+            bind_dynamic(catalog, &program.source.routine, (statement, &types), &now, is_cursor)
+        };
+        let bind = |catalog: &Catalog| match bind_as(catalog, false)? {
             Plan { body: Body::Query(_), ref uses, .. }
                 if uses.locks_rows && command.mode == DynamicMode::Open =>
             {
-                bind_cursor(catalog, statement, &types, Some(&now))
+                bind_as(catalog, true)
             }
             plan => Ok(plan),
         };

@@ -4,6 +4,7 @@ use conclave_syntax::ast::{
     Expr, ExprKind, FunctionCall, Privilege, TypeName, schema_of, unqualified,
 };
 use conclave_syntax::quote_identifier;
+use conclave_types::Level;
 use conclave_value::{
     Cast, Coercion, DeclaredType, Function, NoChoice, Resolved, Result, SqlError, SqlState, Type,
     Value, choose_overload, is_aggregate, resolve_function,
@@ -191,16 +192,8 @@ impl Binder<'_> {
         if let Some(candidate) = self.choose_routine_for(call, &arguments)?
             && self.prefers(call, &candidate, built_in.as_ref().ok(), &types)?
         {
-            // Before release 0.6 no type's name was a cast.
-            if candidate.types() != types
-                && !self.is_lenient()
-                && !candidate.routine.predates(conclave_types::Level::V0_6)
-                && built_in.is_err()
-                && self.cast_named(call, &types).is_some()
-            {
-                let what = format_args!("choosing between the function {} and the cast", call.name);
-                return Err(SqlError::unsupported(what)
-                    .with_hint("For the function, cast its argument to the parameter's type. For the cast, write ::."));
+            if built_in.is_err() {
+                self.refuse_rival_of_cast(call, &candidate, &types)?;
             }
             let name = || (candidate.types() != types).then(|| call.name.clone());
             self.trace(|trace| trace.inexact_calls.extend(name()));
@@ -216,16 +209,9 @@ impl Binder<'_> {
         }
         require_built_in(call, &types)?;
         self.require_one_meaning(name, &types)?;
-        if self.trace.is_some()
-            && crate::catalog::added_at(name, &types) == Some(conclave_types::Level::V0_6)
-        {
-            self.note_novelty(|| format!("this use of {name}"));
-        }
+        self.note_call(name, &types);
         match (name, &types[..]) {
-            ("pg_typeof", [_]) => {
-                self.trace(|it| it.is_stable = true);
-                return self.type_of(call, &arguments[0]).map(Called::Value);
-            }
+            ("pg_typeof", [_]) => return self.type_of(call, &arguments[0]).map(Called::Value),
             ("unnest", [_, _, ..]) => return self.unnest_each(arguments),
             _ => {}
         }
@@ -266,6 +252,32 @@ impl Binder<'_> {
             }
             None => return self.built_in(name, built_in?, arguments),
         }))
+    }
+
+    /// For a call that fits the user's function. Before release 0.6 no type's name was a cast, so an older one comes first.
+    fn refuse_rival_of_cast(
+        &self,
+        call: &FunctionCall,
+        own: &Candidate,
+        types: &[Type],
+    ) -> Result<()> {
+        let is_clear =
+            own.types() == types || self.is_lenient() || own.routine.predates(Level::V0_6);
+        if is_clear || self.cast_named(call, types).is_none() {
+            return Ok(());
+        }
+        let what = format_args!("choosing between the function {} and the cast", call.name);
+        Err(SqlError::unsupported(what).with_hint(
+            "For the function, cast its argument to the parameter's type. For the cast, write ::.",
+        ))
+    }
+
+    /// Traces the call of a built-in function.
+    fn note_call(&mut self, name: &str, types: &[Type]) {
+        self.trace(|it| it.is_stable |= name == "pg_typeof");
+        if self.trace.is_some() && crate::catalog::added_at(name, types) == Some(Level::V0_6) {
+            self.note_novelty(|| format!("this use of {name}"));
+        }
     }
 
     fn advisory_lock(

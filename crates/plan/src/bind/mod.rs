@@ -53,6 +53,7 @@ use self::locks::Locks;
 use self::needs::Lender;
 pub use self::operands::Operand;
 pub use self::parts::{field, fields, row};
+pub use self::readings::bind_dynamic;
 pub(crate) use self::scope::is_system_column;
 use self::scope::{CommonTable, Names, Scope};
 use self::sources::Sources;

@@ -3,11 +3,33 @@
 //! A text is *disputed* if two releases read it differently. That is found by reading it in each way, and not from a list.
 //! A disputed text is a former meaning (see `former`), so a cluster at the newest level has none.
 
-use conclave_value::{Function, Reading, Result, Value};
+use conclave_syntax::ast::Statement;
+use conclave_types::Level;
+use conclave_value::{Function, Reading, Result, Type, Value};
 
 use super::Binder;
 use super::former::Construct;
-use crate::plan::{Expression, Operation};
+use crate::catalog::{Catalog, Routine};
+use crate::plan::{Expression, Moment, Operation, Plan};
+
+/// Binds the text of an `EXECUTE` in `routine`, whose patterns are read as those of its body are.
+pub fn bind_dynamic(
+    catalog: &Catalog,
+    routine: &Routine,
+    (statement, parameters): (&Statement, &[Type]),
+    read_at: &Moment,
+    is_cursor: bool,
+) -> Result<Plan> {
+    if matches!(statement, Statement::Declare { .. }) || parameters.len() > super::PARAMETERS_MAX {
+        return super::bind(catalog, statement, parameters, Some(read_at));
+    }
+    let binder = Binder {
+        read_at: Some(read_at),
+        is_in_old_routine: routine.predates(Level::V0_6),
+        ..Binder::new(catalog, parameters.to_vec())
+    };
+    if is_cursor { binder.plan_cursor(statement) } else { binder.plan(statement) }
+}
 
 impl Binder<'_> {
     fn is_stored(&self) -> bool {
