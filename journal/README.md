@@ -1163,6 +1163,16 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1180. Batches that draw take turns](decisions/1180-batches-that-draw.md)
 - [1181. A procedure's last `COMMIT` runs on the hub](decisions/1181-a-last-commit.md)
 - [An independent review of last commits and drawing batches](checks/review-of-last-commits-and-drawing-batches.md)
+- [1310. Every exit checks that its run was summed](decisions/1310-every-exit-checks-the-sum.md)
+- [1311. One gate for what no rollback undoes](decisions/1311-one-gate-for-outside-effects.md)
+- [A statement that was answered committed other rows](bugs/answered-statements-committed-other-rows.md)
+- [Own rows showed a later commit](bugs/own-rows-showed-a-later-commit.md)
+- [Lost attempts had effects](bugs/lost-attempts-had-effects.md)
+- [A batch had one statement time](bugs/a-batch-had-one-statement-time.md)
+- [A snapshot missed a table, and `LOCK` found a dropped one](bugs/names-of-an-old-catalog.md)
+- [Noted locks had the wrong timeout](bugs/noted-locks-had-the-wrong-timeout.md)
+- [A second cycle failed an open transaction](bugs/a-second-cycle-failed-an-open-transaction.md)
+- [Changed tests of 0.7.0: replays](checks/changed-tests-0.7.0-replays.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)
 - [The ten held-back ledgers](checks/held-back-ledgers.md)

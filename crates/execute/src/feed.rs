@@ -1,6 +1,5 @@
 //! The feed as SQL sees it: who may use it, its functions, `pg_replication_slots`, and imported snapshots.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use conclave_plan::catalog::{Catalog, Object, Rights};
@@ -14,6 +13,7 @@ use conclave_value::{Lsn, Result, SqlError, Value};
 use crate::Engine;
 use crate::executor::Executor;
 use crate::large::feed_order::outwait_feed_holds;
+use crate::replay::outside::Grounds;
 use crate::work::Work;
 
 /// An engine's part.
@@ -22,25 +22,13 @@ pub(crate) struct Feed {
     slots: OnceLock<Box<dyn Slots>>,
 }
 
-/// What a transaction's calls have done outside it. No later run does that again.
+/// What a transaction has asked, which may show that it is about to copy the tables.
 #[derive(Default)]
 pub(crate) struct Calls {
     /// The first statements that have asked for the feed's position, and for the identifier.
     position_asked_in: Option<u32>,
     identifier_asked_in: Option<u32>,
     has_used_a_table: bool,
-    /// By statement, function and arguments: the results, and how many of them this run has been given.
-    made: BTreeMap<Vec<u8>, (Vec<Value>, usize)>,
-}
-
-impl Calls {
-    pub fn rewind(&mut self) {
-        self.made.values_mut().for_each(|(_, given)| *given = 0);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.made.is_empty()
-    }
 }
 
 fn lacks_right() -> SqlError {
@@ -168,18 +156,11 @@ async fn change_slot_once(
     arguments: &[Value],
 ) -> Flow<Value> {
     executor.identity()?;
-    let key =
-        conclave_types::codec::encode(&(executor.work.attempt.statement, function, arguments));
-    if let Some((results, given)) = executor.work.tape.feed_calls.made.get_mut(&key)
-        && let Some(result) = results.get(*given)
-    {
-        *given += 1;
-        return Ok(result.clone());
-    } else if executor.work.answers.is_replaying() {
-        return Err(Stop::Retry(RetryCause::Diverged));
+    let call = executor.work.call_of(&(function, arguments));
+    if let Some(result) = executor.work.repeat_deed(&call)? {
+        return Ok(result);
     }
-    // The choice of the slot may rest on reads.
-    executor.work.transaction.confirm_midway().await?;
+    let grounds = executor.ground().await?;
     match executor.rights() {
         Rights::None => return Err(lacks_right().into()),
         rights => {
@@ -192,27 +173,28 @@ async fn change_slot_once(
     let result = match (function, arguments) {
         (FeedFunction::CreateSlot, [_, Value::Text(plugin)]) => {
             require_plugin(plugin)?;
-            row(decide(executor, slots.create(name, pid, false, false)).await?.start)
+            row(decide(executor, grounds, slots.create(name, pid, false, false)).await?.start)
         }
         (FeedFunction::AdvanceSlot, [_, Value::Labeled(target)]) => {
-            row(decide(executor, slots.advance(name, pid, Lsn::of(target))).await?)
+            row(decide(executor, grounds, slots.advance(name, pid, Lsn::of(target))).await?)
         }
         (FeedFunction::DropSlot, _) => {
-            decide(executor, slots.remove(name, pid)).await?;
+            decide(executor, grounds, slots.remove(name, pid)).await?;
             Value::text("")
         }
         _ => fail!(INTERNAL_ERROR, "the arguments of {function:?} have other types"),
     };
-    let (results, given) = executor.work.tape.feed_calls.made.entry(key).or_default();
-    results.push(result.clone());
-    *given += 1;
-    Ok(result)
+    Ok(executor.work.record_deed(call, result))
 }
 
 /// Carries out a change of a slot. Only its preparation can be interrupted.
-async fn decide<T>(executor: &mut Executor<'_>, change: Preparing<'_, T>) -> Flow<T> {
+async fn decide<T>(
+    executor: &mut Executor<'_>,
+    grounds: Grounds,
+    change: Preparing<'_, T>,
+) -> Flow<T> {
     let decision = executor.await_workers(change).await??;
-    executor.work.begin_outside_effect();
+    executor.work.begin_outside_effect(grounds);
     Ok(decision.await?)
 }
 

@@ -58,21 +58,21 @@
 //!   - *`setval`* is carried out once its locks are real and its reads confirmed, and every later run must
 //!     come to it again (`sequence::set`).
 //!   - *Locks:* when answers leave, the session has all that the run has noted or claims, and none that it has
-//!     given up (`locks`). A replay writes the same rows as the statements that were answered.
+//!     given up (`locks`). A replay writes the same rows as the statements that were answered (`replay::writes`).
 //!   - *Holds* only make others wait, and end with the transaction.
 //!   - *New trees and kept loads* are private until the commit, and used again only for the same.
 //!   - *Signals* are sent once, after the reads that chose their target have been confirmed, and every later run
 //!     must choose the same (`replay::signal`).
-//!   - *A reset of the statistics* is left out of a replay, and otherwise harms nothing if it is repeated (`statistics`).
 //!   - *A transaction's status* is repeated in a replay. Asking only ends a transaction that its session has left (`outcomes`).
-//!   - *A slot* is made, advanced or dropped once, and later runs are given the same result (`feed`).
+//!   - *A slot* is made, advanced or dropped once, and the statistics are reset once. Every later run must come to
+//!     the same call, and is given the same result.
+//!   - *A line in the log* is left out of a replay. It tells only of durable rows, as they were at one instant.
 //!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
 //!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
 //!     A run that one step ends by its own doing is charged to no other.
 //!
-//!   No rollback undoes a `setval`, a signal or a change of a slot. Each first calls `Work::begin_outside_effect`,
-//!   and its request then gets 08007 in place of 57P03 or 57P01.
+//!   All that no rollback undoes passes one gate (`replay::outside`). Its request then gets 08007 in place of 57P03 or 57P01.
 //! - **16. Every change of a published table is in its transaction's change log,** in the order in which it was made, and
 //!   after the table's definition at that time (`change::publish`). Rows that `ALTER TABLE` converts are no such change.
 //! - **18. A role changes only what it owns, at a bounded pace, and nothing that it makes runs with rights that it was not lent.**

@@ -20,8 +20,11 @@ use crate::sequence::Drawn;
 pub struct Request {
     /// It is a whole transaction that a hub could run, and has been routed only once. `Detour::Rerouted` has it routed again.
     pub may_be_rerouted: bool,
-    /// Its client will see answers before it has said all that the transaction is to do.
+    /// Its client will see answers before it has said all that the transaction is to do. Until the last step that is a guess.
     pub is_interactive: bool,
+    /// It will end its transaction, but some of its answers may leave before that.
+    pub may_answer_early: bool,
+    pub early_writes: crate::replay::writes::EarlyWrites,
     /// How long it may wait for a row, if it is another instance's.
     pub patience: Duration,
     /// Present if it is another instance's, unless it is a call of a chain.
@@ -41,6 +44,8 @@ pub struct Request {
     pub answered_steps: usize,
     /// When it came, unless it began the transaction.
     pub arrived: Option<i64>,
+    /// A later step has asked when it began, so each one begins only once it has the locks of those before it.
+    pub times_its_steps: bool,
     /// Set before anything is done that a rollback would not undo: a change of a slot, a `setval` or a signal.
     pub has_outside_effect: bool,
 }

@@ -16,9 +16,10 @@ use crate::large::bulk_transaction::BulkTransaction;
 use crate::lifetimes::{Attempt, History, Request};
 use crate::loader::SchemaPremise;
 use crate::locks::held::TransactionLocks;
+use crate::replay::deferral::DeferralMark;
 use crate::replay::promise::Promise;
+use crate::replay::sums::Writes;
 use crate::replay::tape::Tape;
-use crate::replay::writes::Writes;
 use crate::retry::{Reads, Strategy};
 
 pub struct Work {
@@ -59,6 +60,7 @@ pub struct Mark {
     deferred: Deferred,
     noted_locks: usize,
     writes: Writes,
+    deferral: DeferralMark,
     watches: usize,
     unlogged: crate::change::Unlogged,
 }
@@ -543,6 +545,7 @@ impl Work {
             deferred: self.attempt.deferred.clone(),
             noted_locks: self.transaction.notes().len(),
             writes: self.attempt.effects.order.writes,
+            deferral: self.attempt.effects.deferral.mark(),
             watches: self.watch_count(),
         }
     }
@@ -563,6 +566,7 @@ impl Work {
             .iter_mut()
             .for_each(|bulk_transaction| bulk_transaction.undo_targets_after(mark.statement));
         self.attempt.effects.order.writes = mark.writes;
+        self.attempt.effects.deferral.roll_back_to(mark.deferral);
         let later = self
             .attempt
             .effects

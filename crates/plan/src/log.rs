@@ -108,12 +108,18 @@ impl Quota {
 
     /// If a line may be written, returns how many have been left out since the last, if any. `burst` lines may come at once.
     pub fn charge(&mut self, now: Instant, burst: u32) -> Option<Option<u64>> {
-        if self.full_at >= now + Self::LINE_COST * burst {
-            self.unlogged += 1;
+        if !self.admits(now, burst) {
             return None;
         }
         self.full_at = self.full_at.max(now) + Self::LINE_COST;
         Some(Some(std::mem::take(&mut self.unlogged)).filter(|count| *count > 0))
+    }
+
+    /// Whether a line may be written. If not, it is counted as left out.
+    pub fn admits(&mut self, now: Instant, burst: u32) -> bool {
+        let has_room = self.full_at < now + Self::LINE_COST * burst;
+        self.unlogged += u64::from(!has_room);
+        has_room
     }
 
     pub fn is_as_new(&self, now: Instant) -> bool {

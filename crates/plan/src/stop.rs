@@ -59,6 +59,10 @@ listed! {
         NotLowered,
         /// The attempt has missed a name that a bulk transaction is about to create, and has told that transaction.
         MissedName,
+        /// The request was expected to end its transaction, but answers are to leave before that.
+        EarlyAnswer,
+        /// A statement has asked when it began, and the locks of those before it were only noted then.
+        StatementTime,
         /// A table lock that kept a report waiting has ended without a commit, so the report's snapshot is still good.
         TableUnlocked,
 

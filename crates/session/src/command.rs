@@ -254,15 +254,16 @@ impl Block {
                 if name == "role" && value.is_some() {
                     executor.work.read_catalog(executor.engine).await?;
                 }
-                executor.set_parameter(name, value.as_deref(), *local).map(|()| "SET")?
+                executor.set_parameter(name, value.as_deref(), *local).await.map(|()| "SET")?
             }
             Some(Reset(Some(name))) => {
-                executor.set_parameter(name, None, false).map(|()| "RESET")?
+                executor.set_parameter(name, None, false).await.map(|()| "RESET")?
             }
             Some(DiscardAll) if self.is_block(run.sent, executor.work) => {
                 fail!(ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block")
             }
             Some(tree @ (Reset(None) | DiscardAll)) => {
+                executor.leave_lock_timeout().await?;
                 reset_all(executor, *tree != DiscardAll)?;
                 executor.work.attempt.drawn.forgets_earlier |= *tree == DiscardAll;
                 if *tree == DiscardAll {
@@ -464,10 +465,10 @@ fn set_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
 
 fn set_default_modes(modes: TransactionModes, executor: &mut Executor) -> Flow<()> {
     if modes.isolation.is_some() {
-        executor.set_parameter("default_transaction_isolation", modes.isolation, false)?;
+        executor.assign_parameter("default_transaction_isolation", modes.isolation, false)?;
     }
     let Some(read_only) = modes.read_only else { return Ok(()) };
-    executor.set_parameter("default_transaction_read_only", Some(&read_only.to_string()), false)
+    executor.assign_parameter("default_transaction_read_only", Some(&read_only.to_string()), false)
 }
 
 fn show(name: Option<&str>, run: &Execute, executor: &mut Executor) -> Flow<()> {

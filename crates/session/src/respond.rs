@@ -95,6 +95,9 @@ impl<'e, 'a> Responder<'e, 'a> {
                 Box::pin(self.copy_out(plan, query, options, &mut frame)).await?
             }
             _ => {
+                // Its rows are likely to leave before the commit, and it would be dear to run it again for that.
+                let work = &mut *self.executor.work;
+                work.request.may_answer_early |= !fields.is_empty() && work.is_bulk_transaction();
                 let mut rows = RowStore::default();
                 let outcome =
                     run_statement(self.executor, plan, &mut frame, &mut rows, usize::MAX).await?;

@@ -135,6 +135,15 @@ impl Step {
         }
     }
 
+    /// Whether it is an `Execute`. The statements of a simple query all have the time at which that came.
+    #[inline]
+    pub fn has_own_time(&self) -> bool {
+        match self {
+            Self::Execute(run) => run.sent == Sent::AsPortal && self.control().is_none(),
+            _ => matches!(self, Self::Resume { .. }),
+        }
+    }
+
     fn tree(&self) -> Option<&ast::Statement> {
         match self {
             Self::Parse(prepared) | Self::Bind(prepared) | Self::Describe(prepared, _) => {

@@ -28,8 +28,8 @@ use crate::large::bulk_transaction::Concern;
 use crate::lifetimes::{Attempt, History};
 use crate::locks::oversight::Title;
 use crate::query::TableReader;
+use crate::replay::sums::RowSums;
 use crate::replay::tape::{Built, Summary};
-use crate::replay::writes::Writes;
 use crate::retry::Space;
 use crate::work::Work;
 
@@ -263,9 +263,9 @@ impl Changer<'_, '_> {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Flow<()> {
-        let Summary { writes, least_age } = &mut self.summary;
+        let Summary { changes, least_age } = &mut self.summary;
         if self.executor.work.sums_writes() {
-            writes.include(Writes::of_change(table, old, new));
+            changes.include(RowSums::of(table, old, new));
         }
         *least_age = new.and_then(|row| table.age_of(row)).into_iter().chain(*least_age).min();
         self.publish_in_bulk(table, old, new).await
@@ -375,7 +375,7 @@ impl Changer<'_, '_> {
         logged: Option<SpilledChanges>,
         summary: Summary,
     ) -> Flow<()> {
-        self.executor.work.note_bulk(summary.writes);
+        self.executor.work.note_bulk(summary.changes);
         self.install_rows(modify, built).await?;
         logged.into_iter().for_each(|it| self.executor.work.transaction.log_spilled_changes(it));
         Ok(())

@@ -141,7 +141,9 @@ impl Changer<'_, '_> {
             self.check_row(&proven, &row)?;
             if let Some(filler) = outside {
                 let columns = old.key.iter().chain(filler.values.iter().map(|(column, _)| column));
-                self.executor.work.note_effect(&Vec::from_iter(columns.map(|&at| &row[at])));
+                self.executor
+                    .work
+                    .note_unordered_effect(&Vec::from_iter(columns.map(|&at| &row[at])));
             }
             loader.push(&row, self.executor).await?;
         }

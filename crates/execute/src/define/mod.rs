@@ -155,12 +155,14 @@ impl Definer<'_, '_> {
                 return self
                     .executor
                     .set_parameter(name, value.as_deref(), *local)
+                    .await
                     .map(|()| Outcome::of("SET"));
             }
             Statement::Reset(Some(name)) => {
                 return self
                     .executor
                     .set_parameter(name, None, false)
+                    .await
                     .map(|()| Outcome::of("RESET"));
             }
             _ => {}

@@ -112,7 +112,8 @@ impl Executor<'_> {
                 let arguments = self.values(operands, frame).await?;
                 let value = self.interrupts().run(|| function.call(self, &arguments))??;
                 if value.is_null() && function.result.is_reference() {
-                    Box::pin(self.doubt_catalog()).await?;
+                    let name = arguments.first().and_then(Value::as_str).unwrap_or_default();
+                    Box::pin(self.doubt_catalog(name)).await?;
                 }
                 Ok(value)
             }
@@ -201,7 +202,7 @@ impl Executor<'_> {
             }
             Builtin::SetSetting => {
                 let name = text(0).to_lowercase();
-                self.set_parameter(&name, arguments[1].as_str(), arguments[2].is_true())?;
+                self.set_parameter(&name, arguments[1].as_str(), arguments[2].is_true()).await?;
                 self.current_setting(&name, arguments[1].is_true())?
             }
             Builtin::Notify => {

@@ -30,7 +30,7 @@ use conclave_plan::protocol::{Client, Response, Severity};
 use conclave_plan::stop::{Decline, Flow, Stop, fail};
 use conclave_runtime::Instant;
 use conclave_transaction::{Allowance, KeptSnapshot, LockMode, Savepoint, TreeId};
-use conclave_value::{SqlError, SqlState, Value, fuel};
+use conclave_value::{SqlError, Value, fuel};
 use futures::future::{BoxFuture, Either};
 
 pub use self::analysis::Analysis;
@@ -43,6 +43,7 @@ use self::pacing::Pacing;
 pub use self::pacing::{interruptible, timed_out};
 use self::reach::Reach;
 pub use self::running::Running;
+pub(crate) use self::running::StartOfStep;
 pub use self::store::RowStore;
 pub use self::stream::{HeldCursor, HeldCursors, Portal};
 pub(crate) use self::temporary::temporary_schema_name;
@@ -124,7 +125,7 @@ pub struct Executor<'a> {
     pub is_in_step: bool,
     pub running: Running,
     /// The step is new, and goes by the catalog of an earlier request.
-    may_have_old_catalog: bool,
+    pub(crate) may_have_old_catalog: bool,
     /// It works something out a second time, and so sends no notices.
     pub(crate) is_mute: bool,
 }
@@ -364,26 +365,6 @@ impl<'a> Executor<'a> {
     pub fn begin_step(&mut self, replay_patience: Option<Patience>, goes_on: bool) {
         self.may_have_old_catalog = goes_on && replay_patience.is_none();
         self.replay_patience = replay_patience;
-    }
-
-    /// Must precede the use of an error, by the client or by a handler. A later catalog may have the name that it misses.
-    pub async fn doubt_catalog_for(&mut self, error: &SqlError) -> Flow<()> {
-        const STATES: [SqlState; 5] = [
-            SqlState::UNDEFINED_TABLE,
-            SqlState::UNDEFINED_COLUMN,
-            SqlState::UNDEFINED_FUNCTION,
-            SqlState::UNDEFINED_OBJECT,
-            SqlState::INVALID_SCHEMA_NAME,
-        ];
-        if STATES.contains(&error.state) { self.doubt_catalog().await } else { Ok(()) }
-    }
-
-    /// The same for any answer that a name is missing. Once is enough for a step.
-    pub(crate) async fn doubt_catalog(&mut self) -> Flow<()> {
-        match std::mem::take(&mut self.may_have_old_catalog) {
-            true => Box::pin(self.work.doubt_catalog(self.engine)).await,
-            false => Ok(()),
-        }
     }
 
     /// Begins or ends a bulk load, and returns whether one was under way.

@@ -26,6 +26,8 @@ const TICKS_OF_SHORT_REQUEST: u32 = 128;
 pub(crate) const EFFORT_PER_PAUSE: usize = 4 << 20;
 /// A routine that runs on stale reads may never end, so they are checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// With a timeout they are checked whenever it has computed for this part of the time that is left, so that it can run again.
+const RECHECKS_BEFORE_TIMEOUT: u32 = 16;
 /// Forwarded work goes back to its origin after this long, since that stops waiting after a few seconds.
 const LONGEST_ON_HUB: Duration = Duration::from_secs(1);
 /// A hub keeps a long writer that has so much of reads and writes for each of its pauses.
@@ -58,7 +60,7 @@ impl<'a> Executor<'a> {
         }
         if self.pacing.ticks.is_multiple_of(TICKS_PER_PAUSE) {
             self.work.history.is_dear = true;
-            return Either::Right(Box::pin(self.pause()));
+            return Either::Right(Box::pin(self.pause_in_loop()));
         }
         let round = self.pacing.ticks / TICKS_PER_CHECK_ON_SNAPSHOT;
         let is_due = self.work.transaction.is_on_snapshot()
@@ -114,6 +116,13 @@ impl<'a> Executor<'a> {
     pub async fn pause(&mut self) -> Flow<()> {
         self.request_deadline().inspect(|deadline| deadline.note_progress());
         self.look_around().await
+    }
+
+    async fn pause_in_loop(&mut self) -> Flow<()> {
+        self.pause().await?;
+        let Some(deadline) = self.deadline.filter(|_| self.origin.is_some()) else { return Ok(()) };
+        let left = deadline.duration_since(self.engine.runtime().now());
+        self.recheck_reads_after(left / RECHECKS_BEFORE_TIMEOUT).await
     }
 
     /// Returns whether it is halfway to a pause.
@@ -178,9 +187,13 @@ impl<'a> Executor<'a> {
         if !database.is_member(database.me()).await? {
             return Err(Stop::Abort(Abort::Lost(not_serving())));
         }
-        let now = runtime.now();
+        self.recheck_reads_after(RECHECK_INTERVAL).await
+    }
+
+    async fn recheck_reads_after(&mut self, interval: Duration) -> Flow<()> {
+        let now = self.engine.runtime().now();
         if self.depth > 0
-            && now.duration_since(*self.pacing.checked_at.get_or_insert(now)) > RECHECK_INTERVAL
+            && now.duration_since(*self.pacing.checked_at.get_or_insert(now)) > interval
         {
             self.pacing.checked_at = Some(now);
             self.work.transaction.confirm_midway().await?;

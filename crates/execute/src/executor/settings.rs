@@ -73,7 +73,33 @@ impl Executor<'_> {
     }
 
     /// `SET`, or `RESET` if there is no value.
-    pub fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Flow<()> {
+    pub async fn set_parameter(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> Flow<()> {
+        if name == "lock_timeout" {
+            self.leave_lock_timeout().await?;
+        }
+        self.assign_parameter(name, value, is_local)
+    }
+
+    /// Must precede a change of `lock_timeout`. The locks that are only noted so far are to be waited for under the old one.
+    pub async fn leave_lock_timeout(&mut self) -> Flow<()> {
+        match self.work.answers.is_replaying() {
+            true => Ok(()),
+            false => self.locking().make_locks_real().await,
+        }
+    }
+
+    /// The same for a parameter on which no lock depends.
+    pub fn assign_parameter(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> Flow<()> {
         let session = self.session_to_set((name, value), is_local)?;
         if name == "role" && matches!(self.authority.principal, Principal::Owner(_)) {
             fail!(INSUFFICIENT_PRIVILEGE, "cannot set the role within a SECURITY DEFINER routine");

@@ -167,6 +167,7 @@ impl Executor<'_> {
     /// more rows may yet be read.
     #[inline]
     pub async fn relieve(&mut self, is_scanning: bool) -> Flow<()> {
+        self.work.require_last_answer()?;
         let (held, settings) = (self.work.answers.held().len(), self.engine.settings());
         if held < settings.stream_chunk_bytes {
             return Ok(());
@@ -180,7 +181,9 @@ impl Executor<'_> {
         if held < settings.held_answer_bytes && !self.work.transaction.is_on_snapshot() {
             return Ok(());
         }
-        Box::pin(self.pass_on()).await
+        Box::pin(self.pass_on()).await?;
+        self.work.settle_last_answer();
+        Ok(())
     }
 
     /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
@@ -229,12 +232,15 @@ impl Executor<'_> {
 
     /// Sends the answers so far, in the middle of a statement.
     pub(crate) async fn pass_on(&mut self) -> Flow<()> {
+        self.identity()?;
+        self.work.require_sum(self.engine.runtime())?;
         self.locking().require_locks()?;
         self.locking().make_locks_real().await?;
         if self.holding().has_unsettled_absences() {
             Box::pin(self.holding().settle_absences()).await?;
         }
-        self.work.keep_promise(self.engine, self.work.request.is_interactive).await?;
+        let may_read_on = self.work.request.is_interactive || !self.work.request.is_one_statement;
+        self.work.keep_promise(self.engine, may_read_on).await?;
         let origin = self.origin.as_mut().ok_or(Stop::declined(Decline::NeedsSession))?;
         self.work.transaction.confirm().await?;
         self.work.locks.settle(self.work.transaction.notes_mut());

@@ -210,7 +210,7 @@ impl Locking<'_, '_> {
         };
         let subject = (arguments, mode, request.verb == Verb::UnlockAll);
         if has_succeeded && request.ends_with_transaction {
-            self.executor.work.note_effect(&subject);
+            self.executor.work.note_unordered_effect(&subject);
         } else if has_succeeded {
             self.executor.work.note_lasting_effect(&subject, request.verb == Verb::Unlock);
         }

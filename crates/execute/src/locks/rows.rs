@@ -76,8 +76,7 @@ impl Locking<'_, '_> {
     /// Whether a change of a row leaves that unlocked until the commit.
     #[inline]
     pub fn defers_lock(&self, is_returned: bool) -> bool {
-        self.executor.work.attempt.configuration.defers_updates
-            && !(is_returned && self.executor.depth == 0)
+        self.executor.work.defers_updates() && !(is_returned && self.executor.depth == 0)
     }
 
     /// For a row that is changed, or a key that is inserted. A bulk transaction that has done so to very many is a bulk change
@@ -149,8 +148,7 @@ impl Locking<'_, '_> {
         work.request.is_interactive
             && !work.answers.is_replaying()
             && !work.transaction.is_on_snapshot()
-            && (!work.attempt.configuration.defers_updates
-                || (scan.is_locked && self.executor.depth == 0))
+            && (!work.defers_updates() || (scan.is_locked && self.executor.depth == 0))
             && work.shares_trees_of(&scan.table)
             && !scan.filter.iter().any(Expression::has_task)
     }

@@ -14,6 +14,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{Lock, LockKind, LockMode, TreeId};
 
 use crate::locks::taking::Locking;
+use crate::replay::promise::Promise;
 
 impl Locking<'_, '_> {
     /// Waits for all who have an opposing lock, and keeps them out until the transaction ends.
@@ -129,10 +130,30 @@ impl Locking<'_, '_> {
             work.tape.spending.note_progress();
             return Err(Stop::Retry(RetryCause::StaleSnapshot));
         }
+        self.require_tables_as_named(tables).await?;
         if mode >= LockMode::Share {
             self.executor.holding().obey_lock_statements(tables, mode == LockMode::Share).await?;
         }
         if read.is_empty() { Ok(()) } else { self.require_no_readers(&read).await }
+    }
+
+    /// For tables that it has just locked. An earlier holder may have dropped or renamed one, or written it anew.
+    async fn require_tables_as_named(&mut self, tables: &[Arc<Table>]) -> Flow<()> {
+        let work = &*self.executor.work;
+        if work.answers.is_replaying() || work.attempt.catalog.is_private {
+            return Ok(());
+        }
+        let latest = self.executor.engine.current_catalog().await?;
+        for table in tables {
+            let now = latest.table(&table.name);
+            if now.as_ref().is_ok_and(|it| it.storage_id() == table.storage_id()) {
+                continue;
+            } else if work.promise() != Promise::Snapshot || !work.attempt.has_queried {
+                return Err(Stop::Retry(RetryCause::StaleSnapshot));
+            }
+            now?;
+        }
+        Ok(())
     }
 
     /// Those of the tables whose open readers this statement has yet to wait for.

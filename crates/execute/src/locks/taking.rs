@@ -365,13 +365,13 @@ impl Locking<'_, '_> {
     }
 
     /// A master picks a victim that can let go unseen. A survey cannot tell who that is, so such a one goes before the cycle has
-    /// lasted. It does so only once, since the cycle may rest on locks that its session keeps.
+    /// lasted. It does so only once if its session keeps locks, since the cycle may rest on those.
     fn gives_way(&self, wait: &Waiting, locker: &Locker, manner: Manner) -> bool {
         let (work, runtime) = (&*self.executor.work, self.executor.engine.runtime());
         let is_unseen = manner.may_yield && !work.locks.are_told && work.history.is_replayable;
         let gives_way = wait.is_in_true_cycle
             && is_unseen
-            && !work.locks.has_yielded
+            && (!work.locks.has_yielded || self.can_give_up_all())
             && locker.has_untold()
             && !runtime.planted(Bug("SurveysIgnoreWhoCanGiveWay"));
         if gives_way {

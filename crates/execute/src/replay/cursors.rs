@@ -178,9 +178,7 @@ impl Work {
 
     /// For rows that a cursor has worked out at once. A replay must come to the same.
     pub fn note_stored_rows(&mut self, rows: &RowStore) {
-        if self.sums_writes() {
-            (0..rows.len()).for_each(|position| self.note_effect(&rows.get(position)));
-        }
+        (0..rows.len()).for_each(|position| self.note_effect(&rows.get(position)));
     }
 
     fn begin_reading(&self, portal: &mut Portal, is_new: bool) -> Fetch {

@@ -19,7 +19,30 @@ pub(crate) struct Deferral {
     statement: Option<u32>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct DeferralMark(usize, Option<u32>);
+
+impl Deferral {
+    pub fn mark(&self) -> DeferralMark {
+        DeferralMark(self.tables.len(), self.statement)
+    }
+
+    pub fn roll_back_to(&mut self, DeferralMark(tables, statement): DeferralMark) {
+        self.tables.truncate(tables);
+        self.statement = statement;
+    }
+}
+
 impl Work {
+    /// Whether `defer_updates` applies. A row that is worked out again has a later commit in it, which neither a
+    /// transaction with one snapshot nor an open cursor may show.
+    #[inline]
+    pub(crate) fn defers_updates(&self) -> bool {
+        self.attempt.configuration.defers_updates
+            && !self.has_asked_for_one_snapshot()
+            && self.attempt.portals.is_empty()
+    }
+
     /// For a row of that table whose change has been deferred.
     pub(crate) fn note_deferred_row(&mut self, table: TreeId) {
         if self.sums_writes() && self.attempt.configuration.defers_inserts() {

@@ -1,13 +1,12 @@
 //! What one run does outside its transaction, and when that takes effect (invariant 13).
 
 use conclave_plan::protocol::ChangeStage;
-use conclave_plan::stop::{Decline, Flow, RetryCause, Stop, error};
-use conclave_value::{SqlError, SqlState};
+use conclave_plan::stop::{Decline, Flow, RetryCause, Stop};
 
 use super::order::Order;
 use super::promise::OldReads;
+use super::sums::Writes;
 use super::tape::Positions;
-use super::writes::Writes;
 use crate::executor::stream::FinishedPortals;
 use crate::executor::{Executor, Origin};
 use crate::locks::advisory::Claims;
@@ -26,7 +25,7 @@ pub struct Effects {
     /// The advisory locks that it takes the session to have, if it has taken or given up any.
     pub locks: Option<Claims>,
     pub(crate) unlocked_queries: Vec<crate::locks::intents::UnlockedQuery>,
-    pub(super) deferral: super::deferral::Deferral,
+    pub(crate) deferral: super::deferral::Deferral,
     pub finished_portals: FinishedPortals,
     /// How many locks it had noted when it came to its `COMMIT`.
     pub(crate) locks_before_commit: Option<usize>,
@@ -40,6 +39,7 @@ pub struct Effects {
     pub(crate) locked: Vec<Locked>,
     /// The routines of which a call has been excused (`oversight`).
     pub(crate) excused_routines: std::collections::BTreeSet<conclave_plan::catalog::Oid>,
+    pub(crate) start_of_step: Option<crate::executor::StartOfStep>,
 }
 
 /// How things stood before a step that may be interrupted.
@@ -54,26 +54,6 @@ pub struct BeforeStep {
 }
 
 impl Work {
-    /// Must precede each effect that a rollback would not undo. From then on, [`Self::admit_outside_effect`] applies.
-    pub(crate) fn begin_outside_effect(&mut self) {
-        self.request.has_outside_effect = true;
-    }
-
-    /// Every error passes through here on its way to the client. One that says that the request was not served, and so
-    /// has had no effect, becomes 08007 once that may be untrue.
-    pub fn admit_outside_effect(&self, error: SqlError) -> SqlError {
-        let denials = [SqlState::CANNOT_CONNECT_NOW, SqlState::ADMIN_SHUTDOWN];
-        if !self.request.has_outside_effect || !denials.contains(&error.state) {
-            return error;
-        }
-        error!(
-            TRANSACTION_RESOLUTION_UNKNOWN,
-            "the transaction was rolled back, but it may have changed a replication slot, set a sequence or sent a signal"
-        )
-        .with_detail(error.to_string())
-        .with_hint("Look for that effect before you send it again.")
-    }
-
     /// For a transaction that stays open, and whose answers are about to leave.
     pub fn settle_locks(&mut self) {
         self.locks.settle(self.transaction.notes_mut());
@@ -82,13 +62,16 @@ impl Work {
     }
 
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
-    pub fn end_replay(&mut self) -> Flow<()> {
+    /// The new ones may be such that they `only_end` the transaction.
+    pub fn end_replay(&mut self, only_end: bool) -> Flow<()> {
         self.transaction.notes_mut().pass_over_undone();
         self.exempt_replay_from_anchor();
         if !self.answers.is_replaying() {
             self.locks.choices.forget_after(self.attempt.statement);
         }
-        self.require_answered_writes()
+        let has_duties =
+            !self.attempt.deferred.is_empty() || self.attempt.portals.iter().any(|it| it.is_held);
+        self.require_answered_writes(!only_end || has_duties)
     }
 
     pub fn before_step(&self) -> BeforeStep {
@@ -111,6 +94,7 @@ impl Work {
         (order.writes, order.writes_with_draws, order.lasting_effects) = before.writes;
         order.has_drawn = false;
         self.tape.signals.forget_from(before.statement);
+        self.tape.deeds.forget_from(before.statement);
         self.transaction.notes_mut().truncate(before.noted_locks);
         self.attempt.catalog.forget_unsettled_absences();
     }
@@ -121,7 +105,7 @@ impl Executor<'_> {
     /// for good, and believes in nothing else.
     pub fn require_effects(&mut self) -> Flow<()> {
         self.work.tape.supplies.end_pauses();
-        if self.work.tape.draws.owes_a_setting() || self.work.tape.signals.is_any_owed() {
+        if self.work.tape.owes_an_effect() {
             return Err(Stop::Retry(RetryCause::Diverged));
         }
         self.give_cursors_their_snapshot();

@@ -8,8 +8,9 @@ use conclave_plan::catalog::SchemaVersion;
 use conclave_plan::stop::Flow;
 use conclave_value::timestamp_of;
 
+use crate::replay::sums::Writes;
 use crate::replay::tape::Source;
-use crate::replay::writes::Writes;
+use crate::replay::writes::Sum;
 use crate::sequence::Drawing;
 
 /// What one run has read of the schema, and written.
@@ -23,7 +24,11 @@ pub struct Order {
     /// The same after the last step that has drawn.
     pub(crate) writes_with_draws: Option<Writes>,
     pub(super) lasting_effects: u64,
-    pub(super) sum_before_step: u64,
+    pub(super) sum_before_step: Sum,
+    /// It has written something that is not in these sums.
+    pub(super) has_unsummed: bool,
+    /// It has been compared at the last answer that has left in the middle of the request.
+    pub(super) is_past_last_answer: bool,
     /// Whether the running step has drawn, from a sequence or the clock.
     pub(crate) has_drawn: bool,
 }

@@ -117,20 +117,6 @@ impl Work {
         Ok(engine.current_catalog().await?.version != self.attempt.effects.order.version)
     }
 
-    /// For a step that has not found a name in the catalog of an earlier request. Having read nothing new, it would not
-    /// have that catalog checked before its error leaves.
-    pub async fn doubt_catalog(&mut self, engine: &Engine) -> Flow<()> {
-        self.note_statement_for_promise();
-        if self.promise() == Promise::Serial
-            && self.has_read()
-            && !self.transaction.is_on_snapshot()
-            && self.has_old_catalog(engine).await?
-        {
-            self.transaction.rely_on_reads();
-        }
-        Ok(())
-    }
-
     async fn require_fresh_rows(
         &mut self,
         engine: &Engine,

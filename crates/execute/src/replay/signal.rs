@@ -77,15 +77,13 @@ pub(crate) async fn signal(executor: &mut Executor<'_>, pid: Pid, signal: Signal
         sent.repeated += 1;
         return Ok(Value::Bool(true));
     }
-    // The choice of the session may rest on reads, and on locks.
-    executor.locking().make_locks_real().await?;
-    executor.work.transaction.confirm_midway().await?;
+    let grounds = executor.ground().await?;
     // A run that has yet to repeat some may only find again that this one has no session.
     let is_repeating =
         executor.work.tape.signals.is_any_owed() || executor.work.answers.is_replaying();
     // A session that signals itself gets the error that it has asked for.
     if !is_repeating && pid != executor.identity()?.pid() {
-        executor.work.begin_outside_effect();
+        executor.work.begin_outside_effect(grounds);
     }
     let is_found = send_signal(executor, pid, (!is_repeating).then_some(signal)).await?;
     if is_found && is_repeating {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::sights::Sights;
 use super::signal::Signals;
 use super::spending::Spending;
-use super::writes::Writes;
+use super::sums::RowSums;
 use crate::answers::{Hash, Hasher};
 use crate::executor::HeldCursors;
 use crate::locks::exclusive_locks::VoidExclusiveLocks;
@@ -48,6 +48,7 @@ pub struct Tape {
     pub signals: Signals,
     pub(crate) sights: Sights,
     pub(crate) feed_calls: crate::feed::Calls,
+    pub(super) deeds: super::outside::Deeds,
     pub(crate) supplies: crate::sequence::Supplies,
 }
 
@@ -91,7 +92,7 @@ pub enum Source {
     /// The transaction's own, from level 6 on. No run moves along its track, and none forgets it.
     /// Its step is a [`Showing`].
     Identifier,
-    /// When later requests came, from level 6 on. Each series is a time, and as its step the first statement that asked for it.
+    /// When later requests came or later statements began, from level 6 on. Each series is a time, and as its step the first statement that asked for it.
     Arrival,
 }
 
@@ -156,7 +157,7 @@ pub enum Built {
 /// What is known of the rows that a statement has changed in bulk.
 #[derive(Clone, Copy, Default)]
 pub struct Summary {
-    pub writes: Writes,
+    pub changes: RowSums,
     /// Of the new ones, if their table is aged.
     pub least_age: Option<RowAge>,
 }
@@ -184,7 +185,7 @@ impl Tape {
         self.draws.tracks.iter_mut().for_each(|track| track.position = (0, 0));
         self.signals.rewind();
         self.sights.rewind();
-        self.feed_calls.rewind();
+        self.deeds.rewind();
         self.trees.iter_mut().for_each(|(.., is_taken)| *is_taken = false);
     }
 
@@ -194,7 +195,7 @@ impl Tape {
         self.trees.is_empty()
             && self.table_locks.is_none()
             && self.signals.is_empty()
-            && self.feed_calls.is_empty()
+            && self.deeds.is_empty()
             && !self.draws.tracks.iter().any(is_setting)
     }
 
@@ -208,7 +209,7 @@ impl Tape {
         self.trees.is_empty()
             && self.table_locks.is_none()
             && self.signals.is_empty()
-            && self.feed_calls.is_empty()
+            && self.deeds.is_empty()
             && self.sights.memory_bytes() == 0
             && self.draws.tracks.iter().all(|track| track.series.len() <= 128)
     }
@@ -255,6 +256,14 @@ impl Tape {
             let found = start.0.binary_search_by_key(&index, |&(track, _)| track);
             self.forget_from((source, found.map_or((0, 0), |at| start.0[at].1)), statement);
         }
+    }
+
+    /// They are built again, and summed. One that stands for the data of a `COPY` cannot be, and never differs.
+    pub(super) fn forget_unsummed_loads(&mut self) {
+        let is_spent = |load: &Load| {
+            self.copies.iter().any(|it| it.is_spent && it.statement == load.statement)
+        };
+        self.loads.retain(|it| !it.summary.changes.is_empty() || is_spent(it));
     }
 
     pub fn forget_copies(&mut self) {
@@ -425,19 +434,17 @@ impl Draws {
         value
     }
 
-    /// An earlier run of the statement may have noted its own.
-    pub(crate) fn note_arrival(&mut self, statement: u32, time: i64) {
-        let arrival = Series { first: time, step: statement.into(), count: 0 };
-        match self.track(Source::Arrival) {
-            Some(Track { series, .. }) => {
-                let is_later = |it: &Series| it.step < arrival.step && it.first < time;
-                series.extend(series.last().is_none_or(is_later).then_some(arrival))
-            }
-            None => {
-                let (source, series) = (Source::Arrival, vec![arrival]);
-                self.tracks.push(Track { source, series, position: (0, 0) })
-            }
+    /// An earlier run of the statement may have noted its own, which stands unless this one is noted `anew`.
+    pub(crate) fn note_arrival(&mut self, statement: u32, time: i64, anew: bool) {
+        if self.track(Source::Arrival).is_none() {
+            let (source, series) = (Source::Arrival, Vec::new());
+            self.tracks.push(Track { source, series, position: (0, 0) });
         }
+        let series = &mut self.track(Source::Arrival).expect("it is there").series;
+        let arrival = Series { first: time, step: statement.into(), count: 0 };
+        series.truncate(series.partition_point(|it| it.step < arrival.step + i64::from(!anew)));
+        let is_later = |it: &Series| it.step < arrival.step && it.first < time;
+        series.extend(series.last().is_none_or(is_later).then_some(arrival));
     }
 
     pub(crate) fn arrival_of(&mut self, statement: u32) -> Option<i64> {
@@ -494,7 +501,7 @@ mod tests {
     fn arrivals_keep_their_bytes_and_their_statements() {
         let mut draws = Draws::default();
         for (statement, time) in [(2, 5), (3, 5), (4, 9), (4, 11)] {
-            draws.note_arrival(statement, time);
+            draws.note_arrival(statement, time, false);
         }
         let times = [1, 2, 3, 4, 5].map(|statement| draws.arrival_of(statement));
         assert_eq!(times, [None, Some(5), Some(5), Some(9), Some(9)]);

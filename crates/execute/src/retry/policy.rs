@@ -218,7 +218,9 @@ pub fn next(cause: RetryCause, strategy: Strategy, facts: &Facts) -> Choice {
         Conflict | TableLock | WriteOnSnapshot => after_conflict(strategy, facts),
         LongRead => after_conflict(strategy.reading(Reads::Snapshot), facts),
 
-        StaleSnapshot | YieldedLocks | MissedName => by_own_doing(strategy, facts),
+        StaleSnapshot | YieldedLocks | MissedName | EarlyAnswer | StatementTime => {
+            by_own_doing(strategy, facts)
+        }
         NeedsSnapshot | LockedAfterSnapshot => {
             by_own_doing(strategy.reading(Reads::Snapshot), facts)
         }

@@ -126,6 +126,8 @@ const TABLE: &[(RetryCause, &str, &str)] = &[
     (LockWait, "writes on-hub", "Free"),
     (TableLockUndone, "anchor", "Free Snapshot"),
     (EarlySnapshot, "", "Free"),
+    (EarlyAnswer, "", "Counted forgives"),
+    (StatementTime, "", "Counted forgives"),
 ];
 
 #[test]

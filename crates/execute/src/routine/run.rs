@@ -638,7 +638,7 @@ impl Interpreter<'_, '_> {
         match raise.level {
             RaiseLevel::Debug => self.executor.notice_if_verbose(Severity::Debug, error)?,
             RaiseLevel::Log => {
-                self.executor.log_raised(&error)?;
+                Box::pin(self.executor.log_raised(&error)).await?;
                 self.executor.notice_if_verbose(Severity::Log, error)?
             }
             RaiseLevel::Info => self.executor.notice(Severity::Info, error)?,

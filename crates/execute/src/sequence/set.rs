@@ -19,6 +19,7 @@ use conclave_syntax::ast::Privilege;
 use conclave_value::Value;
 
 use super::{definition_of, stop_for};
+use crate::replay::outside::Grounds;
 use crate::replay::tape::{Draws, Position, Source};
 use crate::sequence::Drawing;
 use crate::work::Work;
@@ -245,7 +246,7 @@ impl Drawing<'_, '_> {
         // Only its origin knows of all the runs of a transaction.
         self.executor.identity()?;
         self.end_block(sequence).await?;
-        self.confirm_before_setting(sequence, place).await?;
+        let grounds = self.confirm_before_setting(sequence, place).await?;
         let definition = definition_of(sequence);
         let unused = match (superseded, sighting) {
             (Some(_), Some(seen)) if seen.is_draw() => {
@@ -260,7 +261,7 @@ impl Drawing<'_, '_> {
             }
             (None, None) => self.first_unused_by_session(sequence, place)?,
         };
-        self.executor.work.begin_outside_effect();
+        self.executor.work.begin_outside_effect(grounds);
         let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
         let now = self.executor.engine.runtime().now();
         let is_set = self.executor.engine.sequences().set(&definition, place, unused, pause).await;
@@ -300,7 +301,11 @@ impl Drawing<'_, '_> {
     }
 
     /// Whether it is called at all may rest on reads, and on rows that the client takes to be locked.
-    async fn confirm_before_setting(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+    async fn confirm_before_setting(
+        &mut self,
+        sequence: &Arc<Sequence>,
+        place: Place,
+    ) -> Flow<Grounds> {
         self.note_use_of(sequence);
         self.executor.locking().make_locks_real().await?;
         self.require_current(sequence).await?;
@@ -313,7 +318,7 @@ impl Drawing<'_, '_> {
             self.require_latest_rows().await?;
         }
         self.executor.work.transaction.rely_on_reads();
-        Ok(self.executor.work.transaction.confirm_midway().await?)
+        self.executor.ground().await
     }
 
     /// No run of a bulk transaction holds the tables that it only reads, so only the client can make those stand still.

@@ -117,11 +117,14 @@ pub async fn reset(executor: &mut Executor<'_>) -> Flow<Value> {
     if executor.rights().are_limited() {
         fail!(INSUFFICIENT_PRIVILEGE, "permission denied for function pg_stat_statements_reset");
     }
-    // A replay would also wipe out what has been counted since its client was answered.
-    if !executor.work.answers.is_replaying() {
-        executor.work.transaction.confirm_midway().await?;
-        executor.work.begin_outside_effect();
-        reset_counts(executor).await?;
+    // A later run would also wipe out what has been counted since. Only its origin knows of all runs.
+    executor.identity()?;
+    let call = executor.work.call_of(&"pg_stat_statements_reset");
+    if let Some(result) = executor.work.repeat_deed(&call)? {
+        return Ok(result);
     }
-    Ok(Value::text(""))
+    let grounds = executor.ground().await?;
+    executor.work.begin_outside_effect(grounds);
+    reset_counts(executor).await?;
+    Ok(executor.work.record_deed(call, Value::text("")))
 }

@@ -10,7 +10,7 @@ use conclave_execute::{Engine, Identity, routine};
 use conclave_plan::catalog::Oid;
 use conclave_plan::protocol::Response;
 use conclave_plan::stop::{Abort, Decline, Detour, Flow, Stop};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
 use conclave_value::SqlError;
@@ -66,30 +66,30 @@ impl Script {
         }
         let (mut failed, mut mark) = (None, executor.work.answers.mark());
         let bulk_began = executor.work.is_bulk_transaction().then(|| engine.runtime().now());
-        for (position, step) in self.steps.iter_mut().enumerate().skip(start) {
-            executor.work.attempt.step = position.saturating_sub(self.first);
-            let is_new = position >= self.first;
-            if position == self.first && start < position {
-                executor.work.end_replay()?;
-            } else if position > self.first && step.setting().is_none() {
+        let (answered, new) = self.steps.split_at_mut(self.first);
+        if start < self.first {
+            let steps = (&mut answered[start..], &*new);
+            Box::pin(replay(&mut self.block, steps, self.patience, &mut executor)).await?;
+        }
+        executor.begin_new_steps();
+        let mut follows_statement = false;
+        for (position, step) in new.iter_mut().enumerate() {
+            executor.work.attempt.step = position;
+            if position > 0 && step.setting().is_none() {
                 self.patience = Patience::of(&executor.work.attempt.configuration);
             }
             executor.make_room_for_step().await?;
-            executor.begin_step((!is_new).then_some(self.patience), start > 0);
+            executor.begin_step(None, start > 0);
+            if follows_statement && step.has_own_time() {
+                executor.time_step().await?;
+            }
+            follows_statement |= !step.is_framing();
             mark = executor.work.answers.mark();
-            let standing = (is_new, self.has_savepoints);
-            match take_step(&mut self.block, step, standing, &mut executor).await {
-                Ok(()) => {}
-                Err(Stop::Error(error)) => {
-                    executor.doubt_catalog_for(&error).await?;
-                    answer_with(error, &mut executor)?;
-                    self.block.fail(executor.work);
-                    failed = position.checked_sub(self.first);
-                    if is_new {
-                        break;
-                    }
-                }
-                Err(stop) => return Err(stop),
+            let standing = (true, self.has_savepoints);
+            if let Err(stop) = take_step(&mut self.block, step, standing, &mut executor).await {
+                Box::pin(fail_step(&mut self.block, stop, &mut executor)).await?;
+                failed = Some(position);
+                break;
             }
         }
         let commits = || self.block.ending(self.closes) == Ending::Committed;
@@ -110,6 +110,11 @@ impl Script {
         let ending = self.block.ending(self.closes);
         assert!(failed.is_none() || ending != Ending::Committed, "invariant 2: an error commits");
         let stays = ending == Ending::Stays;
+        if stays && !executor.work.request.is_interactive {
+            // A hub has been told whether the transaction ends, and its origin goes by that.
+            executor.identity()?;
+            executor.work.require_open_form(engine.runtime())?;
+        }
         executor.locking().secure_locks(stays, ending == Ending::Committed).await?;
         vouch_for_answers(&mut executor, stays, bulk_began).await?;
         // An error, and the rows that precede it or a rollback, are answers too.
@@ -221,6 +226,36 @@ impl Script {
         assert!(self.work.has_read(), "invariant 3: writes that rest on no schema version");
         self.phase = Phase::InDoubt;
     }
+}
+
+/// Runs the steps that have been answered. Nothing follows them unless they have written the same as before, be it only a `Sync`.
+async fn replay(
+    block: &mut Block,
+    (steps, new): (&mut [Step], &[Step]),
+    patience: Patience,
+    executor: &mut Executor<'_>,
+) -> Flow<()> {
+    executor.work.attempt.step = 0;
+    for step in steps {
+        executor.make_room_for_step().await?;
+        executor.begin_step(Some(patience), false);
+        if let Err(stop) = take_step(block, step, (false, false), executor).await {
+            fail_step(block, stop, executor).await?;
+        }
+    }
+    if new.is_empty() && executor.engine.runtime().planted(Bug("BareSyncSkipsComparison")) {
+        return Ok(());
+    }
+    executor.work.end_replay(new.iter().all(|it| it.is_framing() || it.ends_transaction()))
+}
+
+/// Answers with the step's error. Any other `stop` ends the attempt.
+async fn fail_step(block: &mut Block, stop: Stop, executor: &mut Executor<'_>) -> Flow<()> {
+    let Stop::Error(error) = stop else { return Err(stop) };
+    executor.doubt_catalog_for(&error).await?;
+    answer_with(error, executor)?;
+    block.fail(executor.work);
+    Ok(())
 }
 
 /// Returns whether the transaction's outcome must be stored once it has been concluded.

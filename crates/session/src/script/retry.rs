@@ -30,6 +30,9 @@ const LAST_PATIENCE: Duration = Duration::from_secs(1);
 /// One statement may loop over many rows. That shows only in how often it is lost in a deadlock.
 const LOST_RUNS_OF_WIDE: u32 = 3;
 
+/// Work that is truly too large may take so long that its reads never stand, so a limit is doubted only so often.
+const DOUBTED_LIMITS_MAX: u32 = 4;
+
 /// What the attempts of one request on one instance share.
 #[derive(Default)]
 struct Series<'a, 'o> {
@@ -39,6 +42,8 @@ struct Series<'a, 'o> {
     /// When the transaction last started again, or else the request began, unless it is the administrator's.
     began: Option<Instant>,
     was_snapshot_too_old: bool,
+    /// How many attempts have ended at a limit of memory or size.
+    limits_met: u32,
     /// Present as long as a conflict has only the new statements run again.
     statements: Option<Box<NewStatements>>,
     /// The queries that are to blame if the replay after the last conflict diverges.
@@ -120,7 +125,9 @@ impl Script {
     }
 
     fn only_rolls_back(&self) -> bool {
-        self.new_steps().iter().all(|it| it.control() == Some(&TransactionControl::Rollback))
+        let is_rollback = |it: &Step| it.control() == Some(&TransactionControl::Rollback);
+        // Without a step, a `Sync` commits.
+        !self.new_steps().is_empty() && self.new_steps().iter().all(is_rollback)
     }
 
     /// Whether a `Parse`, `SAVEPOINT`, `LISTEN` or `LOCK` has read the catalog before the first query, and the new steps use it.
@@ -174,19 +181,7 @@ impl Script {
         series: &mut Series<'_, '_>,
     ) -> Flow<()> {
         loop {
-            // A deferred update's row may have changed again during the replay, which then fails for what never was.
-            if matches!(stop, Stop::Retry(RetryCause::Diverged))
-                && self.work.transaction.notes().has_deferred_rows()
-                && Box::pin(self.work.transaction.has_torn_reads()).await
-            {
-                engine.runtime().probe("sql: a replay diverged on torn reads");
-                stop = Stop::Retry(RetryCause::Conflict);
-            }
-            // Unlike other errors, this one leaves without a check of the reads, which may have caused it.
-            if matches!(stop, Stop::Abort(Abort::Lost(_)))
-                && self.phase != Phase::InDoubt
-                && self.work.transaction.require_committed_reads().is_err()
-            {
+            if self.may_come_from_torn_reads(engine, &stop, series).await {
                 stop = Stop::Retry(RetryCause::Conflict);
             }
             let Some(cause) = self.cause_of(&stop, series) else { return Err(stop) };
@@ -217,6 +212,37 @@ impl Script {
                 }
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// Unlike the error of a statement, these leave without a check of the reads. The attempt may have seen half of
+    /// another's commit, and fail for what never was.
+    async fn may_come_from_torn_reads(
+        &mut self,
+        engine: &Engine,
+        stop: &Stop,
+        series: &mut Series<'_, '_>,
+    ) -> bool {
+        let transaction = &mut self.work.transaction;
+        match stop {
+            Stop::Retry(RetryCause::Diverged) => {
+                let is_torn = transaction.has_torn_reads().await;
+                if is_torn {
+                    engine.runtime().probe("sql: a replay diverged on torn reads");
+                }
+                is_torn
+            }
+            Stop::Abort(Abort::Lost(error)) if self.phase != Phase::InDoubt => {
+                let is_of_limit = [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED]
+                    .contains(&error.state);
+                series.limits_met += u32::from(is_of_limit);
+                transaction.require_committed_reads().is_err()
+                    || (is_of_limit
+                        && series.limits_met <= DOUBTED_LIMITS_MAX
+                        && self.work.history.is_replayable
+                        && transaction.has_torn_reads().await)
+            }
+            _ => false,
         }
     }
 

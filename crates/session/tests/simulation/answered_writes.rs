@@ -139,3 +139,39 @@ fn so_do_the_order_of_updates_and_what_a_routine_fills_a_column_with() {
         changes.map(|it| vec![function.to_owned(), it.to_owned()]).into()
     });
 }
+
+#[test]
+fn so_does_the_order_of_whatever_can_undo_what_came_before() {
+    assert_bound_to_the_rate(|| {
+        let replace =
+            |n| format!("DELETE FROM booked WHERE id = 1; INSERT INTO booked VALUES (1, {n})");
+        let set = |n| format!("PERFORM set_config('app.rate', '{n}', false)");
+        let pairs = [
+            [replace(1), replace(2)],
+            [replace(0), "UPDATE booked SET n = 5 WHERE id = 1".to_owned()],
+            [set(1), set(2)],
+            ["INSERT INTO refused VALUES (1, 1)", "TRUNCATE refused"].map(str::to_owned),
+            ["NOTIFY payments, 'booked'", "NOTIFY payments, 'undone'"].map(str::to_owned),
+        ];
+        let in_either_order =
+            |[a, b]: [String; 2]| either(&format!("{a}; {b}"), &format!("{b}; {a}"));
+        pairs.map(|it| vec!["DELETE FROM account".to_owned(), in_either_order(it)]).into()
+    });
+}
+
+#[test]
+fn only_the_values_of_deferred_rows_may_be_worked_out_again() {
+    assert_bound_to_the_rate(|| {
+        let defer =
+            "SET LOCAL defer_updates = on; SET LOCAL defer_inserts = on; DELETE FROM account";
+        let add = |id| format!("UPDATE booked SET n = n + 1 WHERE id = {id}");
+        let undone = "SAVEPOINT s; UPDATE rate SET unread = 1; ROLLBACK TO s";
+        let cases = [
+            vec![either(&add(1), &add(2))],
+            vec![either(&add(1), "NULL")],
+            vec![add(1), either("INSERT INTO refused TABLE booked", "NULL")],
+            vec![undone.to_owned(), COPY_RATE.to_owned()],
+        ];
+        cases.map(|it| [vec![defer.to_owned()], it].concat()).into()
+    });
+}

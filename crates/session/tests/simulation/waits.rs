@@ -498,3 +498,79 @@ fn a_wait_for_a_paused_instance_heeds_its_timeout_after_a_savepoint() {
 fn known_issue_a_validation_heeds_a_timeout_after_a_savepoint() {
     time_out_after_a_savepoint("SELECT n FROM credits WHERE id = 1");
 }
+
+/// The whole transaction is in such a cycle with one open transaction, and then with another.
+#[test]
+fn one_who_can_let_go_unseen_gives_way_again() {
+    const ROW: &str = "SELECT FROM rows WHERE id = 1 FOR UPDATE";
+    simulate(0..4, |world| async move {
+        let (cluster, mut first, mut second) = pair(&world).await;
+        let (mut whole, mut keeper) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        first.run(TABLES).await;
+        first.run(&format!("BEGIN; {ROW}")).await;
+        keeper.run("SELECT pg_advisory_lock(1), pg_advisory_lock(3)").await;
+        let text = format!("SELECT pg_advisory_xact_lock(2); SELECT pg_sleep(0.05); {ROW}");
+        // Each waits for the keeper's session, which waits for the whole transaction.
+        let of_keeper = async {
+            for (key, millis) in [(1, 400), (3, 1000)] {
+                later(&world, millis, &mut keeper, "BEGIN; SELECT pg_advisory_xact_lock(2)")
+                    .await?;
+                keeper.query(&format!("ROLLBACK; SELECT pg_advisory_unlock({key})")).await?;
+            }
+            Ok(Vec::new())
+        };
+        let of_first = later(&world, 400, &mut first, "SELECT pg_advisory_xact_lock(1); COMMIT");
+        let of_second = async {
+            later(&world, 200, &mut second, &format!("BEGIN; {ROW}")).await?;
+            second.query("SELECT pg_advisory_xact_lock(3); COMMIT").await
+        };
+        let (of_whole, (a, b, c)) =
+            join(whole.query(&text), join3(of_keeper, of_first, of_second)).await;
+        let errors = Vec::from_iter([of_whole, a, b, c].into_iter().filter_map(Result::err));
+        assert!(errors.is_empty(), "somebody has failed with {errors:?}");
+        assert!(world.probe_count("sql: gave way in a cycle that no master saw") >= 2);
+    });
+}
+
+#[test]
+fn a_noted_lock_is_waited_for_under_the_timeout_of_its_statement() {
+    const ROW: &str = "SELECT FROM rows WHERE id = 1 FOR UPDATE";
+    const SHORT: &str = "SET LOCAL lock_timeout = 300";
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut holder) = pair(&world).await;
+        holder.run(TABLES).await;
+        let routine = format!(
+            "DO $$ BEGIN {SHORT}; DELETE FROM rows; PERFORM set_config('lock_timeout', '0', true); END $$"
+        );
+        for (text, error) in [
+            (format!("{SHORT}; {ROW}; RESET lock_timeout"), Some("55P03")),
+            (format!("{SHORT}; {ROW}; RESET ALL"), Some("55P03")),
+            (routine, Some("55P03")),
+            (format!("{ROW}; {SHORT}; INSERT INTO t VALUES (1)"), None),
+        ] {
+            holder.run(&format!("BEGIN; {ROW}")).await;
+            let outcome =
+                join(client.query(&text), later(&world, 2000, &mut holder, "COMMIT")).await.0;
+            assert_eq!(outcome.err().as_deref(), error, "{text}");
+        }
+    });
+}
+
+/// A whole transaction waits for all its locks at its commit.
+#[test]
+#[should_panic(expected = "the waits have added up")]
+fn known_issue_each_statement_of_a_request_has_its_own_time_to_wait() {
+    simulate(0..1, |world| async move {
+        let (cluster, mut first, mut second) = pair(&world).await;
+        let mut client = connect(&cluster, 1).await;
+        let locks = [1, 2].map(|id| format!("SELECT FROM rows WHERE id = {id} FOR UPDATE"));
+        first.run(&format!("{TABLES}, (2)")).await;
+        first.run(&format!("BEGIN; {}", locks[0])).await;
+        second.run(&format!("BEGIN; {}", locks[1])).await;
+        client.run("SET lock_timeout = 2000").await;
+        let ends =
+            (later(&world, 1200, &mut first, "COMMIT"), later(&world, 2400, &mut second, "COMMIT"));
+        let outcome = join3(client.query(&locks.join(";")), ends.0, ends.1).await.0;
+        assert!(outcome.is_ok(), "the waits have added up");
+    });
+}

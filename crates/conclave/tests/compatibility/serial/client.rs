@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use conclave_testbed::{PATIENCE, Testbed};
 
-use super::record::{Exchange, Moment, Outcome, Transaction};
+use super::record::{Exchange, Moment, Outcome, Pause, Transaction};
 use super::workload::{Step, Workload, mark, section};
 use crate::peer::{Peer, variable};
 use crate::random::Random;
@@ -31,6 +31,8 @@ pub struct Client<'a> {
     number: usize,
     random: Random,
     peer: Option<Peer>,
+    /// For what it does while a transaction of `peer` is open.
+    second_peer: Option<Peer>,
     pub record: Vec<Transaction>,
 }
 
@@ -42,7 +44,16 @@ impl<'a> Client<'a> {
         number: usize,
         random: Random,
     ) -> Self {
-        Self { cluster, workload, marks, number, random, peer: None, record: Vec::new() }
+        Self {
+            cluster,
+            workload,
+            marks,
+            number,
+            random,
+            peer: None,
+            second_peer: None,
+            record: Vec::new(),
+        }
     }
 
     /// Goes on until so many of its transactions have committed, however slow the machine is.
@@ -50,14 +61,15 @@ impl<'a> Client<'a> {
         let has_committed = |it: &&Transaction| it.mark.is_some() && it.outcome() == Outcome::Done;
         while self.record.iter().filter(has_committed).count() < commits {
             assert!(self.record.len() < 100 * commits, "hardly any transaction commits");
-            match self.random.below(10) {
+            match self.random.below(11) {
                 0..3 => self.send_whole(1),
                 3..5 => {
                     let depth = 2 + self.random.below(6);
                     self.send_whole(depth);
                 }
                 5..9 => self.send_open(),
-                _ => self.send_report(),
+                9 => self.send_report(),
+                _ => self.send_copy_of_rate(),
             }
         }
     }
@@ -115,7 +127,13 @@ impl<'a> Client<'a> {
         peer.send(&Vec::from_iter(marked.iter().flat_map(|it| it.1.request())));
         let answered = Vec::from_iter(marked.iter().map(|(number, exchange)| {
             let exchanges = vec![exchange.answered(&peer.exchange(&[]))];
-            Transaction { mark: Some(*number), exchanges, began, ended: Moment::now() }
+            Transaction {
+                mark: Some(*number),
+                exchanges,
+                began,
+                ended: Moment::now(),
+                copied_rate: None,
+            }
         }));
         self.peer.take_if(|_| answered.iter().any(|it| it.outcome() == Outcome::Unknown));
         self.record.extend(answered);
@@ -123,13 +141,22 @@ impl<'a> Client<'a> {
 
     fn begin(&mut self, mark: Option<usize>) {
         let now = Moment::now();
-        self.record.push(Transaction { mark, exchanges: Vec::new(), began: now, ended: now });
+        self.record.push(Transaction {
+            mark,
+            exchanges: Vec::new(),
+            began: now,
+            ended: now,
+            copied_rate: None,
+        });
     }
 
     /// Sends one more statement of the last transaction.
     fn ask(&mut self, step: Step) -> Outcome {
-        let exchange = Exchange::of(vec![step]);
-        let exchange = exchange.answered(&self.peer().exchange(&[exchange.request()]));
+        self.exchange(Exchange::of(vec![step]))
+    }
+
+    fn exchange(&mut self, exchange: Exchange) -> Outcome {
+        let exchange = exchange.put_to(self.peer());
         let transaction = self.record.last_mut().expect("it has begun one");
         transaction.exchanges.push(exchange);
         transaction.ended = Moment::now();
@@ -182,6 +209,67 @@ impl<'a> Client<'a> {
         }
         self.require(mark(self.number, number, true))?;
         self.require(Step::plain("COMMIT"))
+    }
+
+    /// Is answered for a copy of its rate in one of the ways that precede the commit, and changes that row before it goes on.
+    fn send_copy_of_rate(&mut self) {
+        let (number, plain) = (self.marks.fetch_add(1, Relaxed), Step::plain);
+        let copy = format!(
+            "INSERT INTO copied_rates SELECT {number}, rate FROM rates WHERE client = {}",
+            self.number
+        );
+        let writes = || vec![plain(&copy), mark(self.number, number, false)];
+        let around = |before: &[&str], after: &[&str]| {
+            let steps = |texts: &[&str]| Vec::from_iter(texts.iter().map(|it| plain(it)));
+            [steps(before), writes(), steps(after)].concat()
+        };
+        let (first, mut expected, rest) = match self.random.below(4) {
+            0 => (
+                Exchange::until(Pause::Flush, writes()),
+                Outcome::Done,
+                vec![Exchange::of(Vec::new())],
+            ),
+            1 => (
+                Exchange::until(Pause::CopyIn, around(&[], &["COPY uploads FROM STDIN"])),
+                Outcome::Done,
+                vec![Exchange::until(Pause::CopyDone, Vec::new())],
+            ),
+            2 => (
+                Exchange::of(around(&["BEGIN"], &["SAVEPOINT s", "SELECT 1 / 0", "COMMIT"])),
+                Outcome::Refused,
+                ["ROLLBACK TO s", "COMMIT"].map(|it| Exchange::of(vec![plain(it)])).into(),
+            ),
+            _ => (
+                Exchange::of(around(&["BEGIN"], &[])),
+                Outcome::Done,
+                vec![Exchange::of(vec![plain("COMMIT")])],
+            ),
+        };
+        self.begin(Some(number));
+        for (position, exchange) in [first].into_iter().chain(rest).enumerate() {
+            if self.exchange(exchange) != std::mem::replace(&mut expected, Outcome::Done) {
+                self.peer = None;
+                return;
+            } else if position == 0 {
+                let own = self.record.pop().expect("it has begun one");
+                let copied_rate = Some(Moment::now());
+                self.change_rate();
+                self.record.push(Transaction { copied_rate, ..own });
+            }
+        }
+    }
+
+    /// A change of the other column only has the copy run again.
+    fn change_rate(&mut self) {
+        let (number, column) = (self.marks.fetch_add(1, Relaxed), self.random.pick("rate|unread"));
+        let update = format!("UPDATE rates SET {column} = {number} WHERE client = {}", self.number);
+        std::mem::swap(&mut self.peer, &mut self.second_peer);
+        self.begin(Some(number));
+        let steps = vec![Step::plain(&update), mark(self.number, number, false)];
+        if self.exchange(Exchange::of(steps)) == Outcome::Unknown {
+            self.peer = None;
+        }
+        std::mem::swap(&mut self.peer, &mut self.second_peer);
     }
 
     fn send_report(&mut self) {

@@ -24,11 +24,14 @@ pub fn judge(record: &[Transaction], marks: &[usize], postgres: &mut Peer) -> Re
                 "no moment of its life gives the answers of this report:\n{report}"
             ));
         }
-        replay(transaction, postgres).map_err(|difference| {
-            let before = history[index.saturating_sub(CONTEXT)..index].iter();
-            let before = Vec::from_iter(before.map(ToString::to_string)).join("\n");
-            format!("{difference}\nin commit {index}:\n{transaction}\nwhich follows:\n{before}")
-        })?;
+        let verdict = replay(transaction, postgres);
+        verdict.and_then(|()| judge_copy(transaction, &history, postgres)).map_err(
+            |difference| {
+                let before = history[index.saturating_sub(CONTEXT)..index].iter();
+                let before = Vec::from_iter(before.map(ToString::to_string)).join("\n");
+                format!("{difference}\nin commit {index}:\n{transaction}\nwhich follows:\n{before}")
+            },
+        )?;
     }
     Ok(())
 }
@@ -59,11 +62,29 @@ fn history_of<'r>(
     }
 }
 
+/// The rows that an answer was given for cannot come from a transaction that began after it. Each rate is the mark of the
+/// one that has set it. PostgreSQL has the same copy, or else the tables will differ at the end.
+fn judge_copy(
+    own: &Transaction,
+    history: &[&Transaction],
+    postgres: &mut Peer,
+) -> Result<(), String> {
+    let (Some(mark), Some(answered)) = (own.mark, own.copied_rate) else { return Ok(()) };
+    let copy = postgres.query(&format!("SELECT rate FROM copied_rates WHERE mark = {mark}"));
+    let is_source = |it: &&&Transaction| it.mark.is_some_and(|it| copy.has(&format!("row '{it}'")));
+    match history.iter().find(is_source).filter(|it| it.began > answered) {
+        Some(later) => {
+            Err(format!("its answers were given for another rate than that of\n{later}"))
+        }
+        None => Ok(()),
+    }
+}
+
 /// It is run to its end, even after a difference.
 fn replay(transaction: &Transaction, postgres: &mut Peer) -> Result<(), String> {
     let mut verdict = Ok(());
     for ours in &transaction.exchanges {
-        let theirs = ours.answered(&postgres.exchange(&[ours.request()]));
+        let theirs = ours.put_to(postgres);
         let agrees = match ours.outcome {
             Outcome::Unknown => theirs.outcome == Outcome::Done,
             _ => theirs.answers == ours.answers,

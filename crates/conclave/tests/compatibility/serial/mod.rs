@@ -2,7 +2,8 @@
 //!
 //! Clients race drawn transactions through several instances, while one is killed. Each transaction leaves a *mark* in a
 //! published table, so the feed tells which have committed, and in which order. PostgreSQL then runs those one at a time
-//! in that order. It must give every answer that the clients got, and end with the same tables.
+//! in that order. It must give every answer that the clients got, and end with the same tables. And the rows that an
+//! answer was given for must not come from a transaction that began after that answer.
 //!
 //! The statements are in `workload.sql`. The seed fixes what each client draws, but not how the clients interleave.
 
@@ -153,4 +154,9 @@ fn the_judge_notices_read_committed() {
 #[test]
 fn the_judge_notices_large_work_that_the_feed_sends_late() {
     assert_caught(Flaw::Planted(Bug("DraftComesAtItsCommit")));
+}
+
+#[test]
+fn the_judge_notices_other_rows_than_were_answered_for() {
+    assert_caught(Flaw::Planted(Bug("BareSyncSkipsComparison")));
 }

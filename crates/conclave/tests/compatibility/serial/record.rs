@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::workload::Step;
-use crate::peer::{Transcript, query, sync};
+use crate::peer::{Peer, Transcript, message, query, sync};
 
 /// The classes of errors that are answers, which PostgreSQL must give too. Which of two violations is found first may differ.
 const REFUSALS: [&str; 3] = ["22", "23", "P0"];
@@ -32,9 +32,22 @@ pub enum Outcome {
     Unknown,
 }
 
-/// The statements before one `Sync`, or of one query.
+/// Up to where the client sends before it waits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pause {
+    /// The end of a query, or a `Sync`.
+    Ready,
+    Flush,
+    /// The last statement of a query is a `COPY`, which asks for its data.
+    CopyIn,
+    /// It has no statements, and ends that `COPY`.
+    CopyDone,
+}
+
+/// The statements that are sent together.
 pub struct Exchange {
     steps: Vec<Step>,
+    pause: Pause,
     pub outcome: Outcome,
     pub answers: Vec<String>,
 }
@@ -42,13 +55,39 @@ pub struct Exchange {
 impl Exchange {
     /// It has yet to be answered.
     pub fn of(steps: Vec<Step>) -> Self {
-        Self { steps, outcome: Outcome::Unknown, answers: Vec::new() }
+        Self::until(Pause::Ready, steps)
+    }
+
+    pub fn until(pause: Pause, steps: Vec<Step>) -> Self {
+        Self { steps, pause, outcome: Outcome::Unknown, answers: Vec::new() }
+    }
+
+    /// The same statements with the answers of `peer`.
+    pub fn put_to(&self, peer: &mut Peer) -> Self {
+        peer.send(&self.request());
+        let (last, count): (&[u8], _) = match self.pause {
+            Pause::Ready | Pause::CopyDone => (b"Z", 1),
+            Pause::Flush => (b"CE", self.steps.len()),
+            Pause::CopyIn => (b"GZ", 1),
+        };
+        let mut transcript = Transcript::default();
+        for _ in 0..count {
+            if !transcript.is_error() {
+                transcript.lines.extend(peer.until_any(last, &[]).lines);
+            }
+        }
+        self.answered(&transcript)
     }
 
     pub fn request(&self) -> Vec<u8> {
-        match self.steps.iter().any(Step::is_prepared) {
-            true => self.steps.iter().flat_map(Step::messages).chain(sync()).collect(),
-            false => query(&self.text()),
+        let messages = self.steps.iter().flat_map(Step::messages);
+        match self.pause {
+            Pause::Flush => messages.chain(message(b'H', &[])).collect(),
+            Pause::CopyDone => message(b'c', &[]),
+            _ if self.steps.is_empty() || self.steps.iter().any(Step::is_prepared) => {
+                messages.chain(sync()).collect()
+            }
+            _ => query(&self.text()),
         }
     }
 
@@ -78,7 +117,7 @@ impl Exchange {
                 _ => {}
             }
         }
-        Self { steps: self.steps.clone(), outcome, answers }
+        Self { steps: self.steps.clone(), pause: self.pause, outcome, answers }
     }
 }
 
@@ -88,6 +127,8 @@ pub struct Transaction {
     pub exchanges: Vec<Exchange>,
     pub began: Moment,
     pub ended: Moment,
+    /// When it was answered for a copy of the rate, which that answer does not show.
+    pub copied_rate: Option<Moment>,
 }
 
 impl Transaction {
@@ -101,7 +142,13 @@ impl fmt::Display for Transaction {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.exchanges.iter().try_for_each(|it| {
             let answers = it.answers.join("; ");
-            writeln!(formatter, "  {}\n    {:?}: {answers:.300}", it.text(), it.outcome)
+            writeln!(
+                formatter,
+                "  {} ({:?})\n    {:?}: {answers:.300}",
+                it.text(),
+                it.pause,
+                it.outcome
+            )
         })
     }
 }

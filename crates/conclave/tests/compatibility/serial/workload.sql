@@ -17,6 +17,10 @@ CREATE TABLE closings (day int, total bigint)
 CREATE TABLE ledger (line int PRIMARY KEY, running bigint)
 CREATE TABLE ledger_head (lines int, total bigint)
 CREATE TABLE pockets (bank int, label int, amount int, UNIQUE NULLS NOT DISTINCT (bank, label))
+CREATE TABLE rates (client int PRIMARY KEY, rate int, unread int)
+CREATE TABLE copied_rates (mark int PRIMARY KEY, rate int)
+CREATE TABLE uploads (line text)
+INSERT INTO rates SELECT i, -1, -1 FROM generate_series(0, 99) i
 INSERT INTO banks SELECT i, 0 FROM generate_series(0, 3) i
 INSERT INTO accounts SELECT i, i % 4, 150, i * 2, repeat('m', 120) FROM generate_series(0, :rows) i WHERE i % 5 < 4
 INSERT INTO cards SELECT id + 1, id, id % 11 FROM accounts WHERE id % 3 = 0
@@ -147,4 +151,6 @@ TABLE notes
 TABLE pockets
 SELECT id, amount FROM archive
 TABLE closings
+TABLE rates
+TABLE copied_rates
 TABLE ledger

@@ -126,6 +126,30 @@ fn a_slot_that_is_half_made_or_half_dropped_leaves_nothing() {
     .assert_reached(&[STEPS[0], STEPS[1], "feed: an abandoned slot was swept"]);
 }
 
+/// The call meets a conflict after it has dropped the slot, and must not then say that it has dropped none.
+#[test]
+fn every_later_run_owes_the_change_of_a_slot() {
+    simulate(0..2, async |world: World| {
+        let cluster = archive_rules::start(&world, 2, |_| {}).await;
+        for (change, error) in [("unread = 1", None), ("is_retired = false", Some("40001"))] {
+            let table = "DROP TABLE IF EXISTS readers; CREATE TABLE readers AS SELECT true AS is_retired, 0 AS unread";
+            run(&cluster, 1, table).await;
+            run(&cluster, 1, "SELECT FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+                .await;
+            let clean =
+                "DO $$ BEGIN PERFORM pg_drop_replication_slot('s') FROM readers WHERE is_retired;
+                PERFORM pg_sleep(4); DELETE FROM readers WHERE is_retired; END $$";
+            let mut cleaner = connect(&cluster, 1).await.unwrap();
+            let changing = async {
+                world.sleep(3 * SECOND).await;
+                run(&cluster, 2, &format!("UPDATE readers SET {change}")).await;
+            };
+            assert_eq!(code(&join(ask(&mut cleaner, clean), changing).await.0), error);
+            assert_eq!(count_slots(&cluster, "true").await, 0);
+        }
+    });
+}
+
 /// Each request is caught by a pause of its instance, which lasts until that has been evicted.
 #[test]
 fn a_request_with_an_effect_that_no_rollback_undoes_is_not_said_to_have_had_none() {

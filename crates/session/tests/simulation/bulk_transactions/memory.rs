@@ -17,8 +17,9 @@ fn a_loop_of_updates_is_watched_only_so_far() {
         a.run("SET defer_updates = on").await;
         a.run(&format!("BEGIN; LOCK days; DO 'BEGIN {update}; END'")).await;
         b.run("INSERT INTO t VALUES (0, 199)").await;
-        a.run("COMMIT").await;
-        assert_eq!(b.run("SELECT count(*) FROM t WHERE done").await, "201");
+        // It was answered for 200 rows, and must not pass over the new one.
+        assert_eq!(a.refusal("COMMIT").await, "40001");
+        assert_eq!(b.run("SELECT count(*) FROM t WHERE done").await, "0");
     })
     .assert_reached(&["sql: a draft had no room for another watch"]);
 }

@@ -1,0 +1,8 @@
+# Changed tests of 0.7.0: replays
+
+Both demanded what is now a bug. A second reader has yet to confirm them.
+
+| test | before | now | why it is as strict |
+|---|---|---|---|
+| `a_loop_of_updates_is_watched_only_so_far` | A loop of deferred updates was answered for 200 rows, and committed 201. | The commit gets 40001, and no row is changed. | If the late row went unwatched, the commit would succeed with 200. |
+| `a_report_goes_on_if_it_misses_another_name_than_that_of_a_copy` | The report got a null for a table that had been created since its snapshot. | It asks for a name that does not exist. | It still misses another name than the copy's, after the same changes of schema. |
