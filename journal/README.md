@@ -1172,6 +1172,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A snapshot missed a table, and `LOCK` found a dropped one](bugs/names-of-an-old-catalog.md)
 - [Noted locks had the wrong timeout](bugs/noted-locks-had-the-wrong-timeout.md)
 - [A second cycle failed an open transaction](bugs/a-second-cycle-failed-an-open-transaction.md)
+- [A reserved block was handed out twice](bugs/a-stored-draw-lost-its-guard.md)
 - [Changed tests of 0.7.0: replays](checks/changed-tests-0.7.0-replays.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)

@@ -27,7 +27,7 @@ use crate::work::Work;
 /// A pause may last this long, and twice what the lost run took between its two calls.
 const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
 
-/// The last that one run has seen of each shared sequence, unless that was a value for a row.
+/// The last that one run has seen of each shared sequence.
 #[derive(Default)]
 pub(crate) struct Sightings(Vec<Sighting>);
 
@@ -39,6 +39,8 @@ struct Sighting {
     track: (Source, Position),
     statement: u32,
     at: Instant,
+    /// It may have been drawn for a row. Only a move beyond it is then taken to reserve anything.
+    is_stored: bool,
 }
 
 impl Sighting {
@@ -62,16 +64,22 @@ impl Sighting {
 impl Sightings {
     #[inline]
     pub fn note_row(&mut self, row: &[Value]) {
-        if self.0.is_empty() {
-            return;
+        for it in &mut self.0 {
+            it.is_stored |=
+                it.is_draw() && row.iter().any(|value| value.as_int() == Some(it.place.last));
         }
-        let is_in_row =
-            |it: &Sighting| row.iter().any(|value| value.as_int() == Some(it.place.last));
-        self.0.retain(|it| !(it.is_draw() && is_in_row(it)));
     }
 
     pub fn note_bulk(&mut self) {
-        self.0.retain(|it| !it.is_draw());
+        self.0.iter_mut().for_each(|it| it.is_stored = it.is_draw());
+    }
+
+    /// Forgets the sequence's, and returns it if a move to `place` may go on from it.
+    fn take(&mut self, sequence: &Sequence, place: Place) -> Option<Sighting> {
+        let (seen, definition) =
+            (self.0.iter().find(|it| it.id == sequence.id).copied(), definition_of(sequence));
+        self.forget(sequence.id);
+        seen.filter(|it| !it.is_stored || place.has_given(&definition, it.place.next(&definition)))
     }
 
     pub(super) fn forget(&mut self, id: SequenceId) {
@@ -86,7 +94,8 @@ fn repeat_place(draws: &mut Draws, source: Source) -> Option<Place> {
 impl Work {
     /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
-        let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw());
+        let draws =
+            self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw() && !it.is_stored);
         self.attempt.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
     }
 }
@@ -106,6 +115,7 @@ impl Drawing<'_, '_> {
             track,
             statement,
             at,
+            is_stored: false,
         });
     }
 
@@ -220,17 +230,7 @@ impl Drawing<'_, '_> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
-        let sighting = self
-            .executor
-            .work
-            .attempt
-            .effects
-            .sightings
-            .0
-            .iter()
-            .find(|it| it.id == sequence.id)
-            .copied();
-        self.executor.work.attempt.effects.sightings.forget(sequence.id);
+        let sighting = self.executor.work.attempt.effects.sightings.take(sequence, place);
         if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
             self.executor
                 .engine

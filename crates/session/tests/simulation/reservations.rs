@@ -87,6 +87,24 @@ fn blocks_are_reserved_beside_draws_that_never_pause() {
 }
 
 #[test]
+fn a_block_is_reserved_even_if_its_first_value_is_stored_before_the_setval() {
+    simulate(0..2, |world| async move {
+        let (cluster, mut a, _) = pair(&world).await;
+        let function = "CREATE TABLE batches (first bigint); CREATE FUNCTION reserve() RETURNS bigint LANGUAGE plpgsql AS $$
+            DECLARE first bigint := nextval('s'); BEGIN INSERT INTO batches VALUES (first); RETURN setval('s', first + 99); END $$";
+        a.run(&format!("{SETUP}; {function}")).await;
+        let given = Given::default();
+        let work = async {
+            for _ in 0..10 {
+                given.take(&mut a, &["SELECT reserve()"], 100).await;
+            }
+        };
+        given.beside_draws((&world, &cluster), (&[INSERT], Duration::from_micros(100)), work).await;
+    })
+    .assert_reached(&["sql: others drew what a setval was to reserve"]);
+}
+
+#[test]
 fn slow_and_large_transactions_reserve_their_blocks_in_the_end() {
     let fill = "CREATE TEMP TABLE u AS SELECT generate_series(1, 4000) n";
     for more in ["SELECT pg_sleep(3)", "LOCK account; SELECT pg_sleep(1)", fill] {
