@@ -6,8 +6,8 @@
 
 **Cause.** The quota counted stored bytes. Every instance binds each formula when it loads the table, and `BETWEEN`, `IN` and `CASE` copy an operand. A role's compiled routines were likewise kept for nothing.
 
-**Fix.** A formula has a weight, which the quota and the rest between changes count. Binding stops at 8 MiB for a table, and a role may have 2 MiB. Columns count too. A role pays for its compiled routines while they are kept. See [1321](../decisions/1321-the-weight-of-a-definition.md).
+**Fix.** A formula has a weight, which the quota and the rest between changes count. Binding stops at 8 MiB for a table, and a role's object may have 2 MiB with its texts, types and constraints. Columns count too. A role pays for its compiled routines while they are kept. See [1321](../decisions/1321-the-weight-of-a-definition.md).
 
 **Test.** The tests in `weights`, and `drawn_definitions_of_a_role_fill_no_instance`.
 
-**Cost.** A role's 32 MiB hold about 5,000 tables of ten columns, where they held over 8,000. A role rests for a microsecond for each byte of the formulas of a table that it has changed.
+**Cost.** A role's 32 MiB hold about 5,000 tables of ten columns, where they held over 8,000. A role rests for a microsecond for each such byte of an object that it has changed.

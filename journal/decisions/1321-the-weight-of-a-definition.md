@@ -9,7 +9,8 @@ A role's quota counted the stored bytes of its objects, after they had been buil
 | cost | measured by | limit |
 |---|---|---|
 | encoding | `codec::length_within`, which takes no memory | 32 MiB for anyone, and 32 KiB for a role's type |
-| formulas | the fuel that binding them burns, and their constants | 8 MiB for a table or a domain, at which binding stops; 2 MiB for a role's |
+| formulas | the fuel that binding them burns, and their constants | 8 MiB for a table or a domain, at which binding stops |
+| the time to load one object | its formulas, twice its stored bytes but for a routine's body, and 512 for each constraint, index or trigger | 2 MiB for a role's; it also rests a microsecond for each |
 | columns | 400 bytes each | the role's 32 MiB |
 | listings, and a role's compiled routines | their size, for as long as they are kept | the role's share of the clients' memory |
 
@@ -18,6 +19,7 @@ The limits apply only to what is written or added. A stored catalog loads whatev
 ## Options, and wrong guesses
 
 - **The size of the bound tree** was the first measure. It misses a nest of constants, which folds to one node and takes as long to bind. Fuel counts both, and can stop the binder midway.
+- **Counting only formulas** left three ways to stall a load: defaults and views, which are parsed for their names; a large type in many columns; and thousands of foreign keys to one parent, each of which copied the list of the others. The search for names now expands no shorthand, and a parent is edited once.
 - **A check after `prepare`** comes too late: one statement may hold hundreds of checks, each of a million parts.
 - **Fitting a domain's bound checks into the 32 KiB that a type counts as** would refuse a domain of 250 currency codes. A domain's owner is in another object, so the checks are charged when the second of the two arrives.
 - **Binding a formula at its first use** would spare the instances that never write the table. It would move a failure from the load into a payment, and it bounds nothing on the instance that does write.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use conclave_plan::catalog::{Catalog, Object};
-use conclave_plan::stop::{Flow, fail};
+use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast::Statement;
 use conclave_types::codec;
 use conclave_value::{Shape, Type, UserType};
@@ -18,10 +18,9 @@ const CHANGE_INTERVAL: Duration = Duration::from_millis(20);
 /// Each object that it changes, and each byte of that, makes the next wait so much longer.
 const REST_PER_OBJECT: Duration = Duration::from_micros(200);
 const REST_PER_BYTE: Duration = Duration::from_nanos(100);
-/// A formula takes far longer to bind than to read.
-const REST_PER_BYTE_OF_FORMULAS: Duration = Duration::from_micros(1);
-/// Of the checks, indexes and generated columns of one table or domain. All transactions wait while they are bound.
-const FORMULAS_WEIGHT_MAX: usize = 2 << 20;
+/// All transactions wait while an object is loaded. See [`Object::effort`].
+const REST_PER_EFFORT: Duration = Duration::from_micros(1);
+const EFFORT_MAX: usize = 2 << 20;
 /// Of the catalog, for what one role owns: about 8,000 small tables.
 const ROLE_BYTES_MAX: usize = 32 << 20;
 /// A process keeps every version of a type that it has met, even one that was rolled back.
@@ -78,10 +77,10 @@ impl Definer<'_, '_> {
             let grown = catalog.bytes_of(&role.name).abs_diff(before.bytes_of(&role.name));
             let bytes = changed.iter().map(Object::weight).sum::<usize>().max(grown);
             let times = |count| u32::try_from(count).unwrap_or(u32::MAX);
-            let formulas = changed.iter().map(Object::weight_of_formulas).sum();
+            let effort = changed.iter().map(Object::effort).sum();
             let rest = REST_PER_OBJECT * times(count)
                 + REST_PER_BYTE * times(bytes)
-                + REST_PER_BYTE_OF_FORMULAS * times(formulas);
+                + REST_PER_EFFORT * times(effort);
             engine.rests().queue(payer, engine.runtime().now(), Duration::ZERO, rest);
         }
         // It can give objects to its groups, and to nobody else.
@@ -98,14 +97,15 @@ impl Definer<'_, '_> {
             if object.grants().is_none() && object.stored_bytes() > Object::TYPE_BYTES_MAX {
                 return refuse_large_type();
             }
-            let former = || before.owner_of(object.oid()).map_or(0, Object::weight_of_formulas);
-            let weight = object.weight_of_formulas();
-            if weight > FORMULAS_WEIGHT_MAX && weight > former() {
-                fail!(
+            let former = || before.owner_of(object.oid()).map_or(0, Object::effort);
+            if object.effort() > EFFORT_MAX && object.effort() > former() {
+                let (title, limit) = (object.title(), EFFORT_MAX >> 20);
+                let refusal = error!(
                     CONFIGURATION_LIMIT_EXCEEDED,
-                    "the checks, indexes and generated columns of a role's table or domain can take at most {} MiB of memory",
-                    FORMULAS_WEIGHT_MAX >> 20
+                    "the definition of {title} would count as over {limit} MiB, which is a role's limit"
                 );
+                let hint = "Shorten its checks, defaults or query, or give it fewer constraints.";
+                return Err(refusal.with_hint(hint).into());
             }
         }
         Ok(())

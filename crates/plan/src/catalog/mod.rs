@@ -195,6 +195,15 @@ impl Referrer {
     }
 }
 
+/// The positions of a table's foreign keys. Each edit of a parent copies the list of all that refer to it.
+fn keys_by_parent(table: &Table) -> std::collections::BTreeMap<&str, Vec<usize>> {
+    let mut all = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for (position, key) in table.foreign_keys.iter().enumerate() {
+        all.entry(&*key.parent).or_default().push(position);
+    }
+    all
+}
+
 impl Contents {
     /// Replaces, adds or removes one object.
     fn set(&mut self, key: ObjectKey, object: Option<Object>) {
@@ -242,10 +251,11 @@ impl Contents {
                         self.compile_later(id, Subject::Condition(table.clone(), position));
                     }
                 }
-                for (position, key) in table.foreign_keys.iter().enumerate() {
-                    self.edit(&key.parent, |Named { referrers, .. }| {
-                        let at = referrers.partition_point(|it| it.key().oid <= key.oid);
-                        referrers.insert(at, Referrer { child: table.clone(), position });
+                for (parent, positions) in keys_by_parent(table) {
+                    self.edit(parent, |Named { referrers, .. }| {
+                        let referrer = |position| Referrer { child: table.clone(), position };
+                        referrers.extend(positions.into_iter().map(referrer));
+                        referrers.sort_by_key(|it| it.key().oid);
                     });
                 }
             }
@@ -308,8 +318,8 @@ impl Contents {
                         self.routines.remove_mut(&id);
                     }
                 }
-                for key in &table.foreign_keys {
-                    self.edit(&key.parent, |it| it.referrers.retain(|it| !is_this(&it.child)));
+                for parent in keys_by_parent(table).into_keys() {
+                    self.edit(parent, |it| it.referrers.retain(|it| !is_this(&it.child)));
                 }
             }
             Object::Routine(routine) => {

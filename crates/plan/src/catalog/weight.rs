@@ -9,6 +9,11 @@ const OVERHEAD_BYTES: usize = 1 << 10;
 /// With the entry for its identifier, and its place in the layout.
 const COLUMN_BYTES: usize = size_of::<Column>() + 256;
 
+/// What it takes to enter a constraint, an index or a trigger, as so many bytes of a formula.
+const PART_EFFORT: usize = 512;
+/// What one takes in memory.
+const PART_BYTES: usize = 512;
+
 impl Object {
     /// A role's type may be no larger as it is stored, since each counts as so much.
     pub const TYPE_BYTES_MAX: usize = 32 << 10;
@@ -19,7 +24,7 @@ impl Object {
     }
 
     /// That of its checks, indexes and generated columns.
-    pub fn weight_of_formulas(&self) -> usize {
+    fn weight_of_formulas(&self) -> usize {
         match self {
             Self::Table(table) => table.weight_of_formulas(),
             Self::Domain(domain) => domain.weight_of_formulas(),
@@ -27,15 +32,31 @@ impl Object {
         }
     }
 
+    /// How long every instance takes to load it, as so many bytes of a formula. Its texts are parsed for their names and
+    /// its types are decoded at each use, but a routine's body is only copied.
+    pub fn effort(&self) -> usize {
+        let (parts, copied) = match self {
+            Self::Table(it) => {
+                (it.checks.len() + it.foreign_keys.len() + it.indexes.len() + it.triggers.len(), 0)
+            }
+            Self::Routine(routine) => (0, routine.body.len()),
+            _ => (0, 0),
+        };
+        self.weight_of_formulas() + parts * PART_EFFORT + 2 * (self.stored_bytes() - copied)
+    }
+
     /// What every instance reads, builds and keeps for it, in bytes.
     pub fn weight(&self) -> usize {
-        let columns = match self {
-            Self::Table(table) => table.columns.len() * COLUMN_BYTES,
+        let built = match self {
+            Self::Table(it) => {
+                let parts = it.checks.len() + it.foreign_keys.len() + it.triggers.len();
+                it.columns.len() * COLUMN_BYTES + parts * PART_BYTES
+            }
             Self::View(view) => size_of_val(&view.columns[..]),
             Self::Routine(routine) => size_of_val(&routine.parameters[..]),
             _ => 0,
         };
-        self.stored_bytes() + columns + self.weight_of_formulas()
+        self.stored_bytes() + built + self.weight_of_formulas()
     }
 }
 

@@ -300,18 +300,7 @@ impl Describer<'_> {
             }
         }
         if self.rows.table.name == "pg_type" {
-            let (namespace, owner) = (|| self.namespace(key), || self.owner_of(object));
-            match object {
-                Object::Type(base) => self.type_and_array(*base, namespace(), owner()),
-                // A row's own type would be interned for good, and temporary tables never stop coming.
-                Object::Table(_) | Object::View(_) => self.named_type(
-                    *ANY_ROW,
-                    (unqualified(key), Some(oid + 1)),
-                    namespace(),
-                    owner(),
-                ),
-                _ => {}
-            }
+            self.own_type(object);
         }
         match object {
             Object::Table(table) => self.table(object, table)?,
@@ -354,6 +343,17 @@ impl Describer<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn own_type(&mut self, object: &Object) {
+        let (like, oid) = match object {
+            Object::Type(base) => (*base, None),
+            // A row's own type would be interned for good, and temporary tables never stop coming.
+            Object::Table(_) | Object::View(_) => (*ANY_ROW, Some(object.oid() + 1)),
+            _ => return,
+        };
+        let (namespace, owner) = (self.namespace(object.name()), self.owner_of(object));
+        self.named_type(like, (unqualified(object.name()), oid), namespace, owner);
     }
 
     fn type_and_array(&mut self, element: Type, namespace: Oid, owner: Oid) {

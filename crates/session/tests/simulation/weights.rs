@@ -7,9 +7,10 @@ use conclave_transaction::testing::{self, Cluster};
 use crate::connect;
 use crate::owners::{log_in, with_ledger};
 
-async fn start_with_little_memory(world: &World) -> Cluster<Engine> {
+/// One instance, whose clients share so much memory.
+async fn start_with<const MIB: usize>(world: &World) -> Cluster<Engine> {
     let open = async |runtime, database| {
-        let settings = Settings { client_memory_bytes: 32 << 20, ..Settings::default() };
+        let settings = Settings { client_memory_bytes: MIB << 20, ..Settings::default() };
         conclave_session::start(runtime, conclave_routing::Router::small(&database), settings)
     };
     let cluster = testing::start(world, 1, Default::default(), open).await;
@@ -48,6 +49,31 @@ fn a_short_formula_cannot_stand_for_much_memory() {
             let text = format!("CREATE TABLE u (a bool, {checks})");
             assert_eq!(administrator.refusal(&text).await, "54000");
         }
+    });
+}
+
+#[test]
+fn nothing_else_of_a_role_takes_long_to_load() {
+    simulate(0..1, async |world| {
+        let cluster = start_with::<384>(&world).await;
+        connect(&cluster, 1).await.run("CREATE USER app").await;
+        let mut app = log_in(&cluster, 1, "app").await;
+        let fields = |count, base: &str| list(count, |n| format!("f{n} {base}"));
+        app.run(&format!("CREATE TYPE pg_temp.wide AS ({})", fields(1600, "int"))).await;
+        let long = format!("length('{}')", "x".repeat(1 << 20));
+        let keys = list(5000, |n| format!("CONSTRAINT k{n} FOREIGN KEY (a) REFERENCES t"));
+        for text in [
+            format!("CREATE TEMP TABLE t ({})", fields(100, "wide")),
+            format!("CREATE TEMP TABLE t (a int DEFAULT {long})"),
+            format!("CREATE TEMP VIEW v AS SELECT {long}"),
+            format!("CREATE TEMP TABLE t (a int PRIMARY KEY, {keys})"),
+        ] {
+            assert_eq!(app.refusal(&text).await, "53400", "{text:.50}");
+        }
+        app.run(&format!(
+            "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql AS $$ SELECT {long} $$"
+        ))
+        .await;
     });
 }
 
@@ -117,7 +143,7 @@ fn a_definition_that_repeats_a_large_type_is_refused_before_it_is_encoded() {
 #[test]
 fn a_listing_of_the_catalog_is_paid_for_as_long_as_it_is_kept() {
     simulate(0..1, async |world| {
-        let cluster = start_with_little_memory(&world).await;
+        let cluster = start_with::<32>(&world).await;
         let mut administrator = connect(&cluster, 1).await;
         let columns = list(1600, |n| format!("c{n} int"));
         let make = |n| format!("CREATE TABLE t{n} ({columns});");
@@ -151,7 +177,7 @@ fn a_listing_of_the_catalog_is_paid_for_as_long_as_it_is_kept() {
 #[test]
 fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
     simulate(0..1, async |world| {
-        let cluster = start_with_little_memory(&world).await;
+        let cluster = start_with::<32>(&world).await;
         connect(&cluster, 1).await.run("CREATE USER app").await;
         let (mut app, body) = (log_in(&cluster, 1, "app").await, nested("a", 10));
         let large =

@@ -442,6 +442,9 @@ impl Parser<'_> {
         self.forbid_chaining(Precedence::Membership)?;
         let (size, position) = (left.size + self.size() - size_before, left.position);
         self.allow_copies(size, if symmetric { 3 } else { 1 })?;
+        if self.wants_only_names() {
+            return Ok(ExprKind::And(vec![left.expr, low, high]));
+        }
         if let (Some(spans), None) = (&self.spans, &self.between) {
             let spans = [&left.expr, &low, &high].map(|it| spans[&it.position].clone());
             let spans = spans.map(|[_, whole]| whole);
@@ -473,7 +476,7 @@ impl Parser<'_> {
             return self.quantified(left, "=", false);
         }
         let items = self.parenthesized(Self::expressions)?;
-        if !matches!(left.expr.kind, ExprKind::Row(_)) {
+        if !matches!(left.expr.kind, ExprKind::Row(_)) || self.wants_only_names() {
             return Ok(ExprKind::InList(Box::new(left.expr), items));
         }
         self.allow_copies(left.size, items.len())?;

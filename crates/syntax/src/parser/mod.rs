@@ -357,6 +357,12 @@ impl<'a> Parser<'a> {
         self.next + self.copied
     }
 
+    /// Whether the tree will be thrown away, so that no shorthand need be expanded. Every instance looks for the
+    /// names in each stored text that it loads.
+    fn wants_only_names(&self) -> bool {
+        self.references.is_some()
+    }
+
     /// To be called before a part of that size is copied, since copies of copies grow exponentially.
     fn allow_copies(&mut self, size: usize, copies: usize) -> Result<()> {
         self.pace.burn(0)?;
