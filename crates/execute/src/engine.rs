@@ -272,7 +272,11 @@ impl Engine {
     /// is in the cluster's secrets, not here.
     pub async fn login(&self, role: &str) -> Result<Option<Login>, SqlError> {
         let catalog = self.serving(self.current_catalog()).await?;
-        let now = conclave_value::timestamp_of(self.runtime().wall_clock());
+        let clock = self.database().clock();
+        if clock.day().is_in_doubt() {
+            clock.day().compare().await;
+        }
+        let now = conclave_value::timestamp_of(clock.shown_time());
         let has_expired = |until| until < now;
         Ok(catalog
             .role(role)

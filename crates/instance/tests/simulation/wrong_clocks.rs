@@ -198,6 +198,23 @@ fn a_standby_takes_the_lead_of_the_primarys_clocks_off_its_time() {
     });
 }
 
+#[test]
+fn one_slow_clock_admits_no_expired_password() {
+    simulate(0..2, async |world| {
+        let cluster = &start_at(&world, Level::V0_6, 2, |_| {}).await;
+        let expire = "DO $$ BEGIN EXECUTE format('CREATE USER app PASSWORD ''x'' VALID UNTIL %L', now() - interval '1 minute'); END $$";
+        query(cluster, 1, expire).await;
+        cluster.node(2).jump_wall_clock(-600);
+        let engine = cluster.stack(2).unwrap().engine.clone();
+        for _ in 0..3 {
+            assert!(engine.login("app").await.unwrap().is_none());
+            world.sleep(SECOND).await;
+        }
+        query(cluster, 1, "ALTER USER app VALID UNTIL 'infinity'").await;
+        assert!(engine.login("app").await.unwrap().is_some());
+    });
+}
+
 const CLOCK: &str = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
 
 async fn stamp_in_turn(world: World, level: Level, skew: i64, restarts: usize) {
