@@ -180,17 +180,8 @@ impl Definer<'_, '_> {
         }
         let (context, mut new) = (&self.executor.work.context, Table::clone(&old));
         let mut binder = binder_for(&old);
-        let mut immutable = |text: &str, is_condition| match formula(
-            &mut binder,
-            &old,
-            text,
-            is_condition,
-            context,
-        )? {
-            formula if formula.bound.is_immutable() => {
-                require_immutable_formula(&old.columns, &formula).map(|()| formula)
-            }
-            _ => fail!(INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE"),
+        let mut immutable = |text: &str, is_condition| {
+            index_formula(&mut binder, &old, text, is_condition, context)
         };
         let mut expressions: Vec<_> = create
             .columns
@@ -421,6 +412,20 @@ pub(super) fn append_constraint(
         }
     }
     Ok(())
+}
+
+fn index_formula(
+    binder: &mut FormulaBinder,
+    table: &Table,
+    text: &str,
+    is_condition: bool,
+    context: &Context,
+) -> Result<Formula> {
+    let formula = formula(binder, table, text, is_condition, context)?;
+    if !formula.bound.is_immutable() {
+        fail!(INVALID_OBJECT_DEFINITION, "functions in an index must be marked IMMUTABLE");
+    }
+    require_immutable_formula(&table.columns, &formula).map(|()| formula)
 }
 
 /// For formulas that are to be added to the table.
