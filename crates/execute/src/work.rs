@@ -184,7 +184,7 @@ impl Work {
     pub(crate) fn follow_rights(&mut self) {
         let Attempt { catalog, configuration, searcher, .. } = &self.attempt;
         let path = match searcher {
-            Principal::Owner(owner) if configuration.path.is_some() => {
+            Principal::Owner(owner) if catalog.may_close(&configuration.path) => {
                 catalog.path_for(catalog.rights_of_owner(owner.as_deref()), &configuration.path)
             }
             _ => configuration.path_in(catalog),

@@ -79,13 +79,6 @@ fn objects(dump: &str) -> Vec<Object> {
             let end = at + skeleton[at..].find(';')?;
             sql.replace_range(at..end, " REPLICA IDENTITY FULL");
         }
-        // So a dump says that everyone may create in `public`, as before release 15.
-        const REVOKE: &str = "REVOKE USAGE ON SCHEMA public FROM PUBLIC;";
-        if skeleton.starts_with(REVOKE)
-            && skeleton.contains("GRANT ALL ON SCHEMA public TO PUBLIC;")
-        {
-            sql.replace_range(..REVOKE.len(), "");
-        }
         const LATE: [&str; 4] = [
             "CREATE TRIGGER ",
             "CREATE CONSTRAINT TRIGGER ",

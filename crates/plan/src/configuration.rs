@@ -275,7 +275,7 @@ impl Configuration {
     /// `path`, as its role searches it.
     #[inline]
     pub fn path_in(&self, catalog: &Catalog) -> SearchPath {
-        self.path.as_ref()?;
+        catalog.may_close(&self.path).then_some(())?;
         catalog.path_for(catalog.rights_of(self.role.as_ref()), &self.path)
     }
 

@@ -151,6 +151,11 @@ fn search_paths() {
 }
 
 #[test]
+fn closed_public() {
+    compare(include_str!("cases/closed_public.sql"));
+}
+
+#[test]
 fn closed_schemas() {
     compare(include_str!("cases/closed_schemas.sql"));
 }

@@ -64,10 +64,6 @@ fn apply(
             });
         }
     }
-    let is_public = object.key() == ObjectKey::Acl(Securable::PublicSchema);
-    if is_public && object.grants().is_some_and(|it| !it.give(Grants::EVERYONE, Privilege::Usage)) {
-        unsupported!("revoking the use of the schema public");
-    }
     Ok(())
 }
 
@@ -101,7 +97,7 @@ impl<'a> AccessDefiner<'_, 'a> {
         let owner =
             owner.filter(|_| objects.iter().all(|it| it.owner() == owner)).map(str::to_owned);
         for object in objects {
-            if !matches!(object, Object::Schema(_)) {
+            if !matches!(object, Object::Schema(_) | Object::Acl(_)) {
                 self.executor.authorize_naming(object.name())?;
             }
             self.definer().require_owner(&object)?;
@@ -109,6 +105,14 @@ impl<'a> AccessDefiner<'_, 'a> {
             let mut object =
                 self.executor.catalog().object(&object.key()).cloned().unwrap_or(object);
             apply(&mut object, grant, &roles, is_granted)?;
+            if object.key() == ObjectKey::Acl(Securable::PublicSchema)
+                && object.grants().is_some_and(Grants::close_a_schema)
+                && self.executor.work.transaction.level() < Level::V0_7
+            {
+                unsupported!(
+                    "revoking the use of the schema public before the upgrade is finalized"
+                );
+            }
             // Until then every role may use `public`, and none may create in it.
             if self.is_finalized() || !matches!(object, Object::Acl(_)) {
                 self.definer().put_granted(object).await?;

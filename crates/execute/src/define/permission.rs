@@ -197,9 +197,17 @@ impl Definer<'_, '_> {
                 .try_for_each(|it| self.require_creation_of(it))?;
             if self.owns(&object) {
                 let known = old.map(Object::written_names).unwrap_or_default();
+                // The key of what is built in looks like one of `public`.
+                let is_object = |key: &&String| {
+                    self.catalog().is_name_taken(key) || !self.catalog().overloads(key).is_empty()
+                };
                 object
                     .written_names()
                     .difference(&known)
+                    .filter(|key| {
+                        schema_name(key) != PUBLIC
+                            || self.catalog().closed_public().is_some() && is_object(key)
+                    })
                     .try_for_each(|it| self.executor.authorize_naming(it))?;
             }
         }

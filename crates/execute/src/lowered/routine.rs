@@ -155,9 +155,11 @@ impl Lowering<'_, '_> {
             && !routine.security_definer
             && matches!(executor.authority.principal, Principal::Session)
         {
-            let schemas = program.path.iter().flat_map(|it| it.iter());
+            let public = program.path.is_none().then_some(conclave_plan::catalog::PUBLIC);
+            let schemas =
+                program.path.iter().flat_map(|it| it.iter().map(String::as_str)).chain(public);
             let usage =
-                |it: &String| executor.catalog().usage_for(&conclave_plan::catalog::key_in(it, ""));
+                |it: &str| executor.catalog().usage_for(&conclave_plan::catalog::key_in(it, ""));
             self.code.lowered.needs.extend(schemas.filter_map(usage));
         }
         let outside = Outside::enter(self.executor, callee.routine, &program, (None, false))

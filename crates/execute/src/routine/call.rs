@@ -193,8 +193,8 @@ async fn enter(
     let outside = Outside::enter(executor, callee, program, (caller.as_of, caller.reads_tables))?;
     let mut result = Ok(());
     // One that has paused goes on in the same program, whatever has changed meanwhile.
-    let may_differ =
-        outside.path.is_some() || (routine.security_definer && executor.catalog().path.is_some());
+    let may_differ = outside.path.is_some()
+        || (routine.security_definer && executor.catalog().may_close(&executor.catalog().path));
     if may_differ && !activation.pauses && !program.is_for(executor.catalog()) {
         result = compiled_for_path(executor, &program.source)
             .map(|it| activation.own_program = Some(it));

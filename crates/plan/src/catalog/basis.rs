@@ -72,7 +72,10 @@ impl Basis {
         let is_same = |(name, then): (&String, &Option<Arc<Named>>)| {
             catalog.contents.names.get(name).map(Arc::as_ptr) == then.as_ref().map(Arc::as_ptr)
         };
-        let holds = self.is_complete && self.names.iter().all(is_same);
+        // Nothing that was made while `public` was open has asked who may use it.
+        let holds = self.is_complete
+            && !catalog.contents.is_public_closed
+            && self.names.iter().all(is_same);
         if holds {
             self.note_holding_in(catalog);
         }
@@ -103,7 +106,7 @@ impl Catalog {
     /// Makes something from this catalog, and says what that depends on.
     pub fn derive<T>(&self, make: impl FnOnce(&Self) -> T) -> (T, Basis) {
         let witness = Some(Mutex::new(Basis {
-            is_complete: true,
+            is_complete: !self.contents.is_public_closed,
             path: Some(self.path.clone()),
             temporary_schema: self.temporary_schema().map(str::to_owned),
             ..Basis::default()

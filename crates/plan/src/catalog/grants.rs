@@ -279,6 +279,13 @@ pub struct Acl {
     pub grants: Grants,
 }
 
+impl Grants {
+    /// Whether some role may lack the use of the schema that has them.
+    pub fn close_a_schema(&self) -> bool {
+        !self.give(Self::EVERYONE, Privilege::Usage)
+    }
+}
+
 impl Acl {
     /// `owner` is the name of the role of [`Securable::Future`], unless that is the administrator.
     pub fn initial(on: Securable, owner: Option<&str>) -> Self {

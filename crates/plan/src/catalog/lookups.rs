@@ -164,6 +164,7 @@ impl Catalog {
             |catalog: &Self, oid| Vec::from_iter(catalog.comments_on(oid).map(Object::address));
         let acl = |catalog: &Self, on| catalog.contents.objects.get(&ObjectKey::Acl(on))?.address();
         lookups.names.iter().all(has_name)
+            && then.is_public_closed == now.is_public_closed
             && lookups.acls.iter().all(|&on| acl(base, on) == acl(later, on))
             && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
             && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))

@@ -127,6 +127,8 @@ struct Contents {
     /// Whose each is.
     oids: HashMap<Oid, ObjectKey>,
     description: Arc<Description>,
+    /// Not everyone may use `public`. All that is derived depends on this, and so nothing notes it.
+    is_public_closed: bool,
 }
 
 /// All that one name stands for. It is replaced whenever any of that changes.
@@ -208,6 +210,10 @@ impl Contents {
     /// Replaces, adds or removes one object.
     fn set(&mut self, key: ObjectKey, object: Option<Object>) {
         self.description = Arc::default();
+        if key == ObjectKey::Acl(Securable::PublicSchema) {
+            let grants = object.as_ref().and_then(Object::grants);
+            self.is_public_closed = grants.is_some_and(Grants::close_a_schema);
+        }
         if let Some(old) = self.objects.get(&key).cloned() {
             self.objects.remove_mut(&key);
             self.withdraw(&old);

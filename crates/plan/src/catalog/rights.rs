@@ -7,7 +7,7 @@ use conclave_value::{Result, SqlError};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Catalog, Grants, Object, Oid, PUBLIC, Role, SearchPath, Securable, Table, is_temporary,
+    Acl, Catalog, Grants, Object, Oid, PUBLIC, Role, SearchPath, Securable, Table, is_temporary,
     schema_name,
 };
 use crate::stop::{error, fail};
@@ -106,22 +106,48 @@ impl Catalog {
     pub fn path_for(&self, rights: Rights, path: &SearchPath) -> SearchPath {
         let is_closed = |name: &str| {
             rights.are_limited()
-                && name != PUBLIC
-                && !is_temporary(name)
-                && (self.schema_of_user(name))
-                    .is_some_and(|schema| !rights.allow(&schema.grants, Privilege::Usage))
+                && match name {
+                    PUBLIC => self
+                        .closed_public()
+                        .is_some_and(|it| !rights.allow(&it.grants, Privilege::Usage)),
+                    _ if is_temporary(name) => false,
+                    _ => (self.schema_of_user(name))
+                        .is_some_and(|schema| !rights.allow(&schema.grants, Privilege::Usage)),
+                }
         };
-        if path.as_ref()?.iter().all(|it| is_open(it) != is_closed(reopened(it))) {
+        let is_right =
+            |listed: &[String]| listed.iter().all(|it| is_open(it) != is_closed(reopened(it)));
+        if path.as_deref().map_or_else(|| !is_closed(PUBLIC), is_right) {
             return path.clone();
         }
         let entry = |name| [if is_closed(name) { CLOSED } else { "" }, name].concat();
-        Some(schemas_of(path).map(entry).collect())
+        Some(schemas_of(path).map(entry).collect()).filter(|it: &Arc<[String]>| **it != [PUBLIC])
+    }
+
+    /// Whether [`Self::path_for`] may give another path than this, for some rights.
+    #[inline]
+    pub fn may_close(&self, path: &SearchPath) -> bool {
+        path.is_some() || self.contents.is_public_closed
+    }
+
+    /// The grants of `public`, unless everyone may use it. It goes with the database until it is given away.
+    pub fn closed_public(&self) -> Option<Arc<Acl>> {
+        let mut acl = self.contents.is_public_closed.then(|| self.acl(Securable::PublicSchema))?;
+        if acl.grants.owner().is_none()
+            && let Some(owner) = self.acl(Securable::Database).grants.owner_in_charge()
+        {
+            Arc::make_mut(&mut acl).grants.set(owner, Privilege::Usage, true);
+        }
+        Some(acl)
     }
 
     /// What it takes to name the object with this key.
     pub fn usage_for(&self, key: &str) -> Option<Need> {
-        let schema = self.schema(Some(schema_name(key)).filter(|schema| *schema != PUBLIC)?)?;
-        Some(Need::on_whole(Object::Schema(schema.clone()), Privilege::Usage))
+        let guard = match schema_name(key) {
+            PUBLIC => Object::Acl(self.closed_public()?),
+            schema => Object::Schema(self.schema(schema)?.clone()),
+        };
+        Some(Need::on_whole(guard, Privilege::Usage))
     }
 }
 

@@ -152,7 +152,11 @@ impl Contents {
             for tree in self.objects.get(&key).into_iter().chain(&new).flat_map(trees_of) {
                 self.versions.raise(Topic::tree(tree));
             }
+            let was_public_closed = self.is_public_closed;
             self.set(key, new);
+            if self.is_public_closed != was_public_closed {
+                self.versions = Versions::all_at(version);
+            }
         }
         if has_newcomers {
             // From now on the name of a table that is held against readers counts as missed, too.

@@ -303,7 +303,7 @@ impl Routine {
     fn own_view(&self, catalog: &Catalog) -> Catalog {
         let own = |text| parse_search_path(text, catalog.temporary_schema(), None);
         let path = self.search_path.as_deref().map_or_else(|| catalog.path.clone(), own);
-        catalog.with_path(match self.security_definer && path.is_some() {
+        catalog.with_path(match self.security_definer && catalog.may_close(&path) {
             true => catalog.path_for(catalog.rights_of_owner(self.grants.owner()), &path),
             false => path,
         })
@@ -442,7 +442,7 @@ impl Program {
             // A trigger's program rests on its function too.
             it.overloads(&source.routine.name);
             // Its path rests on what its owner may use.
-            if source.routine.security_definer && source.owner.is_some() && it.path.is_some() {
+            if source.routine.security_definer && source.owner.is_some() && it.may_close(&it.path) {
                 schemas_of(&it.path).for_each(|schema| _ = it.schema_of_user(schema));
             }
             compile::compile(it, source.clone(), findings).0

@@ -75,6 +75,9 @@ fn is_allowed_on(
     let is_system_schema = SYSTEM_SCHEMAS.iter().any(|schema| schema.1 == oid);
     let has = |rights: Rights, privilege| match (&object, privilege) {
         (Some(Object::Acl(_)), Privilege::Create) => rights.may_create_in(catalog, PUBLIC),
+        (Some(Object::Acl(_)), _) if let Some(it) = catalog.closed_public() => {
+            rights.allow(&it.grants, privilege)
+        }
         (Some(object), _) if let Some(grants) = object.grants() => {
             rights.allow_on(grants, privilege, part)
         }
