@@ -111,6 +111,7 @@ impl Drop for Stop<'_> {
     }
 }
 
+#[allow(clippy::disallowed_methods, reason = "these are real processes")]
 fn pause(random: &mut Random, most: usize) {
     std::thread::sleep(Duration::from_millis(random.below(most) as u64));
 }

@@ -44,6 +44,12 @@ fn the_source_forgets_its_wal_and_can_stop_beside_a_paused_command() {
     it.oracle.restart();
     it.there("INSERT INTO t VALUES (4)");
     it.await_here("count(*) = 4 FROM t");
+    let is_streaming = || {
+        let has_compared = following.output().matches(FOLLOWING).count() == 2;
+        (has_compared && it.there("SELECT state FROM pg_stat_replication") == "streaming")
+            .then_some(())
+    };
+    it.cluster.await_until("it follows again", is_streaming);
     let pause = format!("kill -STOP {}", following.child.id());
     assert!(Command::new("sh").args(["-c", &pause]).status().unwrap().success());
     it.there("INSERT INTO t VALUES (5)");
