@@ -419,6 +419,34 @@ fn an_archiver_takes_up_new_credentials_from_their_file() {
     place.assert_refused(&cluster, "backups", "has no profile \"absent\"");
 }
 
+#[test]
+fn a_file_of_credentials_is_read_as_written_and_may_be_renewed_line_by_line() {
+    let (mut place, cluster, (sender, requests)) =
+        (Place::bucket(), small_cluster(), mpsc::channel());
+    interpose(&mut place, move |request| drop(sender.send(head_of(request))));
+    place.shell(
+        "s3.configure -user=next -access_key=next -secret_key=ink#pot -actions=Admin -apply",
+    );
+    let file = place.scratch.path().join("credentials");
+    let issue = |secret: &str| {
+        let text =
+            format!("[default]\nAWS_ACCESS_KEY_ID = next\nAWS_Secret_Access_Key = {secret}\n");
+        fs::write(&file, text).unwrap();
+    };
+    issue("quill-and-ink");
+    place.environment.extend([
+        ("AWS_ACCESS_KEY_ID", String::new()),
+        ("AWS_SHARED_CREDENTIALS_FILE", file.display().to_string()),
+    ]);
+    let mut backup = Running::start(&mut place.command(&cluster, "backup"));
+    cluster.await_until("it signs with the new key and the old secret", || {
+        let has_ended = backup.0.try_wait().unwrap().is_some();
+        (requests.try_iter().count() > 0 || has_ended).then_some(())
+    });
+    issue("ink#pot");
+    assert!(backup.0.wait().unwrap().success());
+}
+
 /// A request that was given up, and sent again, may still arrive.
 #[test]
 fn late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup() {

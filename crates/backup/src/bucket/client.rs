@@ -192,6 +192,9 @@ impl Client {
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         let kind = match response.status().as_u16() {
             400 if matches!(code, Some("RequestTimeout" | "BadDigest")) => ErrorKind::ResourceBusy,
+            400 | 403 if self.account.1.may_be_renewed() && code.is_some_and(is_of_credentials) => {
+                ErrorKind::ResourceBusy
+            }
             401 | 403 => ErrorKind::PermissionDenied,
             // The object that the condition names has been deleted.
             404 if matches!(call, Call::Put(_, Some(_))) && code == Some("NoSuchKey") => {
@@ -251,6 +254,11 @@ impl Client {
         };
         (request.method(method).uri(url.as_str()).body(body), bytes)
     }
+}
+
+/// These are the answers to a file of credentials that is half renewed, or renewed late.
+fn is_of_credentials(code: &str) -> bool {
+    ["InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken"].contains(&code)
 }
 
 fn trusted_roots() -> io::Result<RootCerts> {

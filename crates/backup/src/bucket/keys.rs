@@ -33,6 +33,10 @@ impl Keys {
         Ok(keys)
     }
 
+    pub fn may_be_renewed(&self) -> bool {
+        matches!(self, Self::Renewed { .. })
+    }
+
     /// Blocks the thread while it reads the file.
     pub fn current(&self) -> Result<Credentials, String> {
         let (path, profile) = match self {
@@ -40,8 +44,14 @@ impl Keys {
             Self::Renewed { path, profile } => (path, profile),
         };
         let mut file = Ini::new_cs();
-        file.load(path).map_err(|why| format!("{path}: {why}"))?;
-        let value = |name| file.get(profile, name).filter(|it| !it.is_empty());
+        file.set_inline_comment_symbols(Some(&[]));
+        let profiles = file.load(path).map_err(|why| format!("{path}: {why}"))?;
+        // The case of a profile's name matters, and that of a key does not.
+        let value = |name: &str| {
+            let (_, value) =
+                profiles.get(profile)?.iter().find(|(key, _)| key.eq_ignore_ascii_case(name))?;
+            value.clone().filter(|it| !it.is_empty())
+        };
         let (key, secret) =
             value("aws_access_key_id").zip(value("aws_secret_access_key")).ok_or_else(|| {
                 format!("{path} has no profile {profile:?} with aws_access_key_id and aws_secret_access_key")
