@@ -376,10 +376,9 @@ impl Work {
 
     /// A transaction that can run again first leaves the disks' slack to those that cannot wait.
     pub(crate) fn purpose_of_ingested_run(&self, is_delete: bool) -> Purpose {
+        let can_run_again = self.history.is_replayable && !self.tape.spends_a_copy();
         match is_delete {
-            _ if self.strategy.space() == Space::Ample && self.history.is_replayable => {
-                Purpose::Tidying
-            }
+            _ if self.strategy.space() == Space::Ample && can_run_again => Purpose::Tidying,
             true => Purpose::FlushingDeletes,
             false => Purpose::Growth,
         }

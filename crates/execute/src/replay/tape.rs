@@ -281,6 +281,11 @@ impl Tape {
         self.trees.push((purpose.to_owned(), tree, true));
     }
 
+    /// Whether some client's data has not been kept, or will not be, so that only its load can stand for it.
+    pub(crate) fn spends_a_copy(&self) -> bool {
+        self.copies.iter().any(|copy| copy.may_be_spent || copy.is_spent)
+    }
+
     pub fn copy_data(&mut self, statement: u32) -> &mut CopyData {
         let position = self.copies.iter().position(|copy| copy.statement == statement);
         let position = position.unwrap_or_else(|| {

@@ -28,6 +28,7 @@ impl Work {
     pub fn facts(&self) -> Facts {
         Facts {
             is_replayable: self.history.is_replayable,
+            spends_a_copy: self.tape.spends_a_copy(),
             expects_writes: self.history.expects_writes,
             has_anchor: self.transaction.has_anchor(),
             was_snapshot_too_old: self.transaction.is_snapshot_too_old()

@@ -92,6 +92,8 @@ pub struct Facts {
     pub is_at_origin: bool,
     /// All its steps have been kept.
     pub is_replayable: bool,
+    /// Its loads cannot all be built anew, since the data of a `COPY` is not kept.
+    pub spends_a_copy: bool,
     pub expects_writes: bool,
     /// It is bound to the snapshot of its first query.
     pub has_anchor: bool,
@@ -343,7 +345,7 @@ fn in_bulk(strategy: Strategy, facts: &Facts) -> Next {
 fn with_less_space(strategy: Strategy, facts: &Facts) -> Option<Next> {
     let with = |space| Strategy { space, ..strategy };
     let strategy = match (strategy.space, facts.ingested_runs) {
-        _ if !facts.is_replayable => return None,
+        _ if !facts.is_replayable || facts.spends_a_copy => return None,
         (Space::Ample, IngestedRuns::WithDeletes) => with(Space::Scarce),
         (Space::Scarce | Space::Tight, IngestedRuns::WithDeletes) => with(Space::Full),
         (Space::Ample, IngestedRuns::WithoutDeletes) | (Space::Scarce, _) => with(Space::Tight),

@@ -15,6 +15,7 @@ fn facts(words: &str) -> Facts {
         match word {
             "on-hub" => facts.is_at_origin = false,
             "unreplayable" => facts.is_replayable = false,
+            "copied" => facts.spends_a_copy = true,
             "writes" => facts.expects_writes = true,
             "anchor" => facts.has_anchor = true,
             "too-old" => facts.was_snapshot_too_old = true,
@@ -117,6 +118,7 @@ const TABLE: &[(RetryCause, &str, &str)] = &[
     (TooLarge, "", "gives up: AsRaised"),
     (DiskFull, "writes", "gives up: AsRaised"),
     (DiskFull, "writes patched", "Defeat Tight"),
+    (DiskFull, "writes patched copied", "gives up: AsRaised"),
     (DiskFull, "writes patched-deletes spilled-log", "Defeat Scarce"),
     (DiskFull, "writes patched-deletes unreplayable", "gives up: AsRaised"),
     (DiskFull, "writes spilled-log", "Defeat unlogged"),

@@ -106,6 +106,35 @@ fn an_idle_report_holds_up_no_purge_while_spills_fail() {
 }
 
 #[test]
+fn a_copy_that_finds_no_room_says_so() {
+    simulate(0..2, async |world: World| {
+        let mut settings = Settings::varied(&world, 256);
+        settings.pages.redo.capacity_bytes = 512 << 10;
+        settings.sql.load_threshold_bytes = 64 << 10;
+        settings.sql.small_table_bytes = 32 << 10;
+        let layout =
+            Layout { instances: 1, disks: 3, disk_size: ByteSize(32 << 20), ..Layout::default() };
+        let cluster = SimulatedCluster::start_with(&world, layout, settings).await;
+        world.heal();
+        let mut loader = connect(&cluster, 1).await.unwrap();
+        assert_eq!(
+            ask(&mut loader, "CREATE TABLE bulk (id int PRIMARY KEY, noise text)").await.error,
+            None
+        );
+        for first in (0..).step_by(500) {
+            let noise = || {
+                String::from_iter((0..60).map(|_| format!("{:x}", world.random_in(0..u64::MAX))))
+            };
+            loader.copy_data =
+                (first..first + 500).map(|id| format!("{id}\t{}\n", noise())).collect();
+            if let Some(code) = code(&ask(&mut loader, "COPY bulk FROM STDIN").await) {
+                return assert_eq!(code, "53100", "after {first} rows");
+            }
+        }
+    });
+}
+
+#[test]
 fn truncate_works() {
     simulate(0..2, |world| is_emptied_by(world, |_| vec!["TRUNCATE bulk".into()]));
 }
