@@ -1209,3 +1209,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A machine whose clocks had all stood still dated its commits too early](bugs/a-paused-guest-backdated-commits.md)
 - [A `standby create` that was refused ruined the standby](bugs/a-refused-create-ruined-the-standby.md)
 - [Instances that started together kept different times](bugs/instances-that-started-together-kept-two-times.md)
+- [A `COPY` on filling disks got 40001](bugs/a-copy-on-full-disks-got-40001.md)
+- [Files of credentials were misread](bugs/files-of-credentials-were-misread.md)
+- [Open: back-office work that blocks payments, or waits out of turn](bugs/open-back-office-work-that-waits-or-blocks.md)
+- [Open: reports that get 40001 when an instance goes](bugs/open-reports-that-end-too-early.md)
+- [Open: stalls behind slow disks, a lossy link or a silent instance](bugs/open-stalls-behind-slow-disks-and-links.md)
+- [Open: two small faults of the standby and of restores](bugs/open-small-faults-of-the-standby-and-restores.md)
+- [Independent tests of 0.6.0: sites, clients and the standby](checks/independent-tests-of-sites-clients-and-the-standby.md)

@@ -54,6 +54,7 @@ mod minorities;
 mod office;
 mod one_bad_disk;
 mod outcomes;
+mod outlasting;
 mod paths;
 mod pegs;
 mod pipelines;

@@ -378,3 +378,16 @@ fn outcomes_hold_through_a_switchover_and_a_promotion() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "InProgress")]
+fn known_issue_a_standby_learns_of_a_rollback_that_nobody_has_asked_about() {
+    simulate(0..1, async |world: World| {
+        let sites = crate::switchovers::Sites::start(&world).await;
+        let (_relay, mut client) = (sites.relay(), connect(&sites.first, 1).await.unwrap());
+        let id = begin(&mut client, 1).await;
+        assert_eq!(ask(&mut client, "ROLLBACK").await.error, None);
+        world.sleep(90 * SECOND).await;
+        assert_eq!(status(&sites.second, 1, id).await, Aborted);
+    });
+}

@@ -119,6 +119,34 @@ async fn assert_commits_stay_near(cluster: &SimulatedCluster, instance: u16) {
     assert!(times[10] < 25 * MILLISECOND, "commits wait for the far site: {times:?}");
 }
 
+#[test]
+#[should_panic(expected = "commits crawl")]
+fn known_issue_a_site_is_given_up_if_its_link_loses_a_quarter_of_the_packets() {
+    simulate(0..2, async |world: World| {
+        world.heal();
+        let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+        heal(&cluster);
+        let lossy = || LinkQuality { delay: MILLISECOND..2 * MILLISECOND, loss: 0.25 };
+        for one in site(&cluster, 1) {
+            for other in site(&cluster, 2) {
+                world.set_link_quality(&one, &other, lossy());
+                world.set_link_quality(&other, &one, lossy());
+            }
+        }
+        world.sleep(20 * SECOND).await;
+        let commit_many = |instance| {
+            let cluster = &cluster;
+            Box::pin(async move {
+                for _ in 0..100 {
+                    time_a_commit(cluster, instance).await;
+                }
+            })
+        };
+        let through_either = futures::future::select_all([1, 2].map(commit_many));
+        assert!(world.runtime().timeout(8 * SECOND, through_either).await.is_ok(), "commits crawl");
+    });
+}
+
 async fn lose_each_site_in_turn(world: World) {
     world.heal();
     let layout = stretched(*world.choose(&[2, 3, 4]), 6);

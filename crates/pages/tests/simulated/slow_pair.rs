@@ -138,6 +138,12 @@ fn commits_pass_a_slow_pair_whose_disks_both_vote() {
     catch_bug_by(Bug("SlowPairKeepsItsVoteSlots"), &["commits crawl"], 0..1, both_vote);
 }
 
+#[test]
+#[should_panic(expected = "a commit waited")]
+fn known_issue_commits_pass_a_pair_of_vote_disks_that_barely_moves() {
+    simulate(0..2, |world| commits_go_on_beside(world, 2, SLOWEST_CRAWL));
+}
+
 /// The logs are on just the three other vote disks then. One of those fails, with or without the writer.
 #[test]
 fn suspended_vote_slots_stand_in_for_one_that_fails() {

@@ -574,3 +574,15 @@ fn known_issue_each_statement_of_a_request_has_its_own_time_to_wait() {
         assert!(outcome.is_ok(), "the waits have added up");
     });
 }
+
+#[test]
+#[should_panic(expected = "it has outlasted its timeout")]
+fn known_issue_a_report_heeds_its_timeout_beside_a_paused_instance() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut client) = behind_a_paused_instance(&world, 0).await;
+        client.run("SET statement_timeout = 200").await;
+        let report = client.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE credits");
+        let answer = world.runtime().timeout(Duration::from_secs(1), report).await;
+        assert!(answer.is_ok(), "it has outlasted its timeout");
+    });
+}

@@ -245,3 +245,17 @@ fn the_reports_of_one_instance_share_their_before_images() {
 fn known_issue_the_reports_of_several_instances_share_their_before_images() {
     simulate(0..1, |world| compare_with_one_report(world, &[1, 3, 4]));
 }
+
+#[test]
+#[should_panic(expected = "Conflict")]
+fn known_issue_an_imported_snapshot_outlasts_its_exporters_instance() {
+    simulate(0..1, |world| async move {
+        let rig = Rig::start(&world, 1 << 30).await;
+        let exported = rig.databases[0].export_snapshot().await.unwrap();
+        let mut borrower = rig.databases[3].begin_on(&exported.name(), &[rig.tree]).await.unwrap();
+        drop(exported);
+        world.sleep(4 * SECOND).await;
+        rig.cluster.node(1).kill();
+        rig.read(&mut borrower).await.unwrap();
+    });
+}

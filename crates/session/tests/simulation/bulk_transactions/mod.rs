@@ -1,5 +1,6 @@
 //! Bulk transactions, ingested runs, batches and rewrites obey the rules that ordinary transactions do.
 
+mod back_office;
 mod beside_migrations;
 mod gaps;
 mod holds;

@@ -1,0 +1,130 @@
+//! A day's ordinary work holds up only what it must, and is served in turn.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use conclave_simulator::simulate;
+use futures::future::{join_all, select};
+
+use super::{fill, start};
+use crate::connect;
+use crate::statistics::shown;
+
+#[test]
+#[should_panic(expected = "55P03")]
+fn known_issue_one_quiet_row_and_a_long_query_stop_no_payment() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut job, mut payer) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        job.run("CREATE TABLE accounts (id int PRIMARY KEY, n int)").await;
+        job.run("CREATE TABLE entries (id int PRIMARY KEY)").await;
+        job.run(&(fill("accounts", "g, 0", 1, 20) + &fill("entries", "-g", 1, 3000))).await;
+        payer.run("SET lock_timeout = 1000").await;
+        // Computing takes no time otherwise.
+        let text = "UPDATE accounts SET n = 1 WHERE id = 20; SELECT count(*) FROM entries; SELECT pg_sleep(3)";
+        let pay = async {
+            for id in 0.. {
+                let entry = format!("INSERT INTO entries VALUES ({id})");
+                payer.run(&format!("UPDATE accounts SET n = n + 1 WHERE id = 5; {entry}")).await;
+                world.sleep(Duration::from_millis(50)).await;
+            }
+        };
+        select(pin!(job.run(text)), pin!(pay)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "they made each other run again")]
+fn known_issue_changes_of_different_objects_do_not_conflict() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let create = async |node: u16| {
+            connect(&cluster, node).await.run("CREATE TEMPORARY TABLE scratch (id int)").await
+        };
+        join_all([1, 2].repeat(8).into_iter().map(create)).await;
+        let mut watcher = connect(&cluster, 1).await;
+        let lost = shown(&mut watcher, "failed_attempts", "CREATE TEMP%").await;
+        let lost: u32 = lost.split(' ').map(|it| it.parse::<u32>().unwrap()).sum();
+        assert!(lost < 16, "they made each other run again {lost} times");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a newcomer came first")]
+fn known_issue_a_table_lock_goes_to_its_longest_waiter() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world).await;
+        let mut holder = connect(&cluster, 1).await;
+        holder.run("CREATE TABLE t (place serial, waiter int)").await;
+        holder.run("BEGIN; LOCK t").await;
+        let wait = async |since: u64| {
+            let mut waiter = connect(&cluster, 1).await;
+            world.sleep(Duration::from_millis(since)).await;
+            waiter.run(&format!("LOCK t; INSERT INTO t (waiter) VALUES ({since})")).await
+        };
+        let release = async {
+            world.sleep(Duration::from_secs(3)).await;
+            holder.run("COMMIT").await
+        };
+        tokio::join!(biased; wait(0), wait(2900), release);
+        let order = holder.run("SELECT waiter FROM t ORDER BY place").await;
+        assert_eq!(order, "0 2900", "a newcomer came first");
+    });
+}
+
+#[test]
+#[should_panic(expected = "yielded_locks")]
+fn known_issue_batches_that_draw_take_turns_without_deadlocks() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut watcher = connect(&cluster, 1).await;
+        watcher.run("CREATE TABLE accounts (id int PRIMARY KEY, n int)").await;
+        watcher.run("CREATE TABLE entries (id bigserial PRIMARY KEY)").await;
+        watcher.run(&fill("accounts", "g, 0", 0, 29)).await;
+        let payment = |_| {
+            let id = world.random_in(0..30);
+            format!(
+                "UPDATE accounts SET n = n + 1 WHERE id = {id}; INSERT INTO entries DEFAULT VALUES;"
+            )
+        };
+        let pay = async |node: u16| {
+            let mut payer = connect(&cluster, node).await;
+            for _ in 0..4 {
+                payer.run(&String::from_iter((0..20).map(payment))).await;
+            }
+        };
+        join_all([1, 2].repeat(8).into_iter().map(pay)).await;
+        let causes = shown(&mut watcher, "failed_attempt_causes", "%").await;
+        assert!(!causes.contains("yielded_locks"), "{causes}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it compares every pair")]
+fn known_issue_duplicates_are_found_by_a_hash() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let mut clerk = connect(&cluster, 1).await;
+        clerk.run("CREATE TABLE lines (id int PRIMARY KEY, reference int)").await;
+        clerk.run(&fill("lines", "g, g / 2", 1, 3000)).await;
+        let earlier = "SELECT FROM lines b WHERE b.reference = a.reference AND b.id < a.id";
+        let plan =
+            clerk.run(&format!("EXPLAIN DELETE FROM lines a WHERE EXISTS ({earlier})")).await;
+        assert!(plan.contains("Hash"), "it compares every pair: {plan}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_renaming_a_label_rewrites_no_table() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut clerk, mut report) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        clerk.run("CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE days ()").await;
+        clerk.run("CREATE TABLE orders (id int PRIMARY KEY, state state)").await;
+        clerk.run(&fill("orders", "g, 'open'", 1, 3000)).await;
+        report.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE days").await;
+        clerk.run("ALTER TYPE state RENAME VALUE 'done' TO 'settled'").await;
+        assert_eq!(report.run("SELECT count(*) FROM orders").await, "3000");
+    });
+}
