@@ -339,6 +339,7 @@ pub(crate) mod tests {
             began: 1008,
             ended: 2000,
             leads: vec![(0, commits()[0].member)],
+            lagged_until: 0,
         };
         progress.dating.begin_tick(&clocks);
         for commit in commits() {
