@@ -88,6 +88,8 @@ async fn batches_draw(world: World, is_one_call: bool) {
     assert_eq!(in_order, (usize::from(BATCHES) * CALLS).to_string());
     let deadlocks = world.probe_count("sql: let go of its locks in a deadlock");
     assert!(deadlocks <= 6 * u64::from(BATCHES), "{deadlocks} runs were lost in deadlocks");
+    let cycles = world.probe_count("sql: waited for a cycle to end");
+    assert!(cycles <= 40 * u64::from(BATCHES), "{cycles} more runs were lost in deadlocks");
 }
 
 #[test]
