@@ -110,11 +110,7 @@ impl Script {
         let ending = self.block.ending(self.closes);
         assert!(failed.is_none() || ending != Ending::Committed, "invariant 2: an error commits");
         let stays = ending == Ending::Stays;
-        if stays && !executor.work.request.is_interactive {
-            // A hub has been told whether the transaction ends, and its origin goes by that.
-            executor.identity()?;
-            executor.work.require_open_form(engine.runtime())?;
-        }
+        require_form(&mut executor, stays)?;
         executor.locking().secure_locks(stays, ending == Ending::Committed).await?;
         vouch_for_answers(&mut executor, stays, bulk_began).await?;
         // An error, and the rows that precede it or a rollback, are answers too.
@@ -247,6 +243,16 @@ async fn replay(
         return Ok(());
     }
     executor.work.end_replay(new.iter().all(|it| it.is_framing() || it.ends_transaction()))
+}
+
+#[inline]
+fn require_form(executor: &mut Executor<'_>, stays: bool) -> Flow<()> {
+    if !stays || executor.work.request.is_interactive {
+        return Ok(());
+    }
+    // A hub has been told whether the transaction ends, and its origin goes by that.
+    executor.identity()?;
+    executor.work.require_open_form(executor.engine.runtime())
 }
 
 /// Answers with the step's error. Any other `stop` ends the attempt.
