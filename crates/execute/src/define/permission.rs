@@ -42,7 +42,7 @@ impl Definer<'_, '_> {
                         // It runs before `authorize_names` can see it.
                         if let Some(ast::ColumnDefault::Expr(default)) = &column.default {
                             let names = names_in(&default.text);
-                            names.iter().try_for_each(|it| self.executor.authorize_naming(it))?;
+                            names.iter().try_for_each(|it| self.authorize_written(it))?;
                         }
                         self.authorize_references(constraints)
                     }
@@ -197,21 +197,22 @@ impl Definer<'_, '_> {
                 .try_for_each(|it| self.require_creation_of(it))?;
             if self.owns(&object) {
                 let known = old.map(Object::written_names).unwrap_or_default();
-                // The key of what is built in looks like one of `public`.
-                let is_object = |key: &&String| {
-                    self.catalog().is_name_taken(key) || !self.catalog().overloads(key).is_empty()
-                };
                 object
                     .written_names()
                     .difference(&known)
-                    .filter(|key| {
-                        schema_name(key) != PUBLIC
-                            || self.catalog().closed_public().is_some() && is_object(key)
-                    })
-                    .try_for_each(|it| self.executor.authorize_naming(it))?;
+                    .try_for_each(|it| self.authorize_written(it))?;
             }
         }
         Ok(())
+    }
+
+    /// For a name in a stored text. The key of what is built in looks like one of `public`.
+    fn authorize_written(&self, key: &str) -> Flow<()> {
+        let catalog = self.catalog();
+        let is_free = schema_name(key) == PUBLIC
+            && (catalog.closed_public().is_none()
+                || !catalog.is_name_taken(key) && catalog.overloads(key).is_empty());
+        if is_free { Ok(()) } else { self.executor.authorize_naming(key) }
     }
 
     pub(super) fn require_administrator(&self) -> Flow<()> {

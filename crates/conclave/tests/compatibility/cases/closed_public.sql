@@ -40,6 +40,7 @@ select open.lent()
 call open.charge()
 call open.pay()
 create table open.own (id serial primary key, n numeric default 1 check (abs(n) > 0)); insert into open.own default values returning *; create view open.mine as select id, upper(n::text) from open.own
+alter table open.own add m numeric default abs(-1.5); table open.own
 create table open.child (id int references public.fee)
 create view open.stolen as table public.fee
 create temp table scratch (n int); table scratch; drop table scratch
