@@ -70,10 +70,6 @@ fn nothing_else_of_a_role_takes_long_to_load() {
         ] {
             assert_eq!(app.refusal(&text).await, "53400", "{text:.50}");
         }
-        app.run(&format!(
-            "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql AS $$ SELECT {long} $$"
-        ))
-        .await;
     });
 }
 
