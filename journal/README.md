@@ -1216,3 +1216,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Open: stalls behind slow disks, a lossy link or a silent instance](bugs/open-stalls-behind-slow-disks-and-links.md)
 - [Open: two small faults of the standby and of restores](bugs/open-small-faults-of-the-standby-and-restores.md)
 - [Independent tests of 0.6.0: sites, clients and the standby](checks/independent-tests-of-sites-clients-and-the-standby.md)
+- [1300. When a vote slot counts](decisions/1300-when-a-vote-slot-counts.md)
+- [Vote disks counted before they had the logs](bugs/vote-disks-counted-before-they-had-the-logs.md)
+- [A wiped header brought back a history that was given up](bugs/a-wiped-header-brought-back-a-history.md)
+- [A vote left a site that was back](bugs/a-vote-left-a-site-that-was-back.md)
+- [A smaller device, and an interrupted `instances add`](bugs/a-smaller-device-and-an-interrupted-add.md)
+- [Changed tests of 0.7.0: vote slots and rings](checks/changed-tests-0.7.0-rings.md)

@@ -108,6 +108,8 @@ pub enum Event {
     ZonesChanged,
     /// See [`crate::Minority`].
     MinorityOpened,
+    /// From level 7 on. See [`crate::View::has_whole_logs`].
+    LogsWhole,
 }
 
 /// Why a member was evicted.
@@ -181,6 +183,7 @@ impl fmt::Display for Event {
             Self::MinorityOpened => {
                 write!(formatter, "a minority of the votes was opened, and commits may be lost")
             }
+            Self::LogsWhole => write!(formatter, "the vote disks caught up on the logs"),
             Self::Formatted => write!(formatter, "the disks were formatted"),
         }
     }
@@ -223,7 +226,7 @@ impl fmt::Display for DiskEvent {
             Self::RolledBack => "is blank or old, and is resyncing in full",
             Self::Reopened => "restarted with its mirrors, and stays online",
             Self::Resynced => "is resynced and online",
-            Self::VoteSlotResynced => "has caught up on the logs and metadata",
+            Self::VoteSlotResynced => "has caught up on the metadata, and takes logs",
             Self::RestartedInVoteSlot => {
                 "restarted, and is resyncing all but the logs and metadata"
             }

@@ -41,6 +41,8 @@
 //!     One that is suspended lacks only logs. It counts as away, and is online again in any record that takes another out.
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
+//! 15. A vote slot counts towards what may be lost only once the control node has found every ring whole on it
+//!     ([`View::has_whole_logs`]), and only until it next changes.
 //!
 //! Only an operator can step outside these, by opening a [`Minority`]. That begins another history, to which they apply anew.
 //!

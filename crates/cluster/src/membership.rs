@@ -237,6 +237,34 @@ impl Membership {
         self.agent().raise_stamp().await
     }
 
+    /// For the control node, which has found every ring whole on the vote slots that were online in `epoch`, unless they have
+    /// changed since. From level 7 on that is stored. Below it, each control node has to find out anew.
+    pub async fn note_whole_logs(&self, epoch: Epoch) -> Result<(), Evicted> {
+        assert_eq!(self.view().control, self.me(), "invariant 15: only the control node says so");
+        // An image from during the refill must not pass for the disk.
+        self.raise_stamp().await?;
+        self.agent().logs_whole_in.fetch_max(epoch.0, Ordering::SeqCst);
+        if self.view().level < Level::V0_7 {
+            return Ok(());
+        }
+        let note = move |draft: &mut Record, _: &_| {
+            if draft.view.logs_whole_in < epoch {
+                draft.view.logs_whole_in = epoch;
+                draft.note(crate::Event::LogsWhole);
+            }
+            Ok(())
+        };
+        self.agent().amend(note).await.map(drop).map_err(|_| Evicted)
+    }
+
+    /// [`Self::view`], with what this member has [noted](Self::note_whole_logs) and no record has stored.
+    pub fn view_with_whole_logs(&self) -> View {
+        let mut view = View::clone(&self.view());
+        let noted = Epoch(self.agent().logs_whole_in.load(Ordering::SeqCst));
+        view.logs_whole_in = view.logs_whole_in.max(noted);
+        view
+    }
+
     /// For a `disk` that is [irreplaceable](View::irreplaceable_since) in `view`. Once this has returned true, the disk
     /// is not taken back without a write that it had answered by `written_at`, except by a cold start. The caller
     /// promises to let no later write to it end without a receipt. It returns false only if `view` has been replaced.

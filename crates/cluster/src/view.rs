@@ -42,6 +42,10 @@ pub struct View {
     pub zones: Zones,
     /// See [`View::vote_slots`].
     pub(crate) vote_slots: Vec<StoredVoteSlot>,
+    /// Every ring was whole on the vote slots that were online in this epoch; see [`View::has_whole_logs`].
+    /// It is stored from level 7 on, after the rest of the record.
+    #[serde(skip)]
+    pub logs_whole_in: Epoch,
     /// Their ids are never used again, so an outdated configuration cannot mistake one for another.
     pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.

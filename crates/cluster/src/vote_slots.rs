@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use conclave_types::{DiskId, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Refusal, View, Zones};
+use crate::{Disk, Refusal, Stamp, View, Zones};
 
 /// With fewer failure groups than these, no quorum outlasts the loss of each.
 pub const VOTE_GROUPS_MIN: usize = 3;
@@ -27,7 +27,7 @@ pub struct VoteSlot {
     pub zone: u16,
     /// Whether any disk of that zone holds pages and runs.
     pub zone_holds_data: bool,
-    /// Its files are up to date. That may be so while the rest of its disk is still resyncing. If only its disk is online, it is
+    /// It takes every write, and its files are up to date but for [the rings](View::has_whole_logs). That may be so while the rest of its disk is still resyncing. If only its disk is online, it is
     /// *suspended*: it takes every write but those of the logs, and so can come back at any moment.
     pub online: bool,
     /// The last epoch in which any of the above changed. A restart through which the disk stays
@@ -101,6 +101,21 @@ impl View {
         self.vote_slots.iter().any(|vote_slot| vote_slot.disk == disk && vote_slot.online)
     }
 
+    /// Whether `disk` has an online vote slot on which every ring is whole. Only such a one counts towards what may be lost.
+    /// Any change of the vote slot ends that, and only [`Membership::note_whole_logs`](crate::Membership::note_whole_logs)
+    /// brings it about.
+    pub fn has_whole_logs(&self, disk: DiskId) -> bool {
+        // No ring is older than the first epoch.
+        let whole_in = self.logs_whole_in.max(Epoch(1));
+        self.vote_slots.iter().any(|it| it.disk == disk && it.online && it.changed <= whole_in)
+    }
+
+    /// The vote slots that are online, and do not count yet.
+    pub fn refilling_vote_slots(&self) -> impl Iterator<Item = DiskId> + '_ {
+        let online = self.vote_slots.iter().filter(|it| it.online).map(|it| it.disk);
+        online.filter(|&disk| !self.has_whole_logs(disk))
+    }
+
     /// Whether `disk` has an online vote slot, and the vote slots hold anything yet.
     pub(crate) fn keeps_logs(&self, disk: DiskId) -> bool {
         self.has_online_vote_slot(disk) && !self.mirror_sets.is_empty()
@@ -144,6 +159,17 @@ impl View {
         !self.keeps_logs(disk)
             || others.len() >= needed
                 && others.iter().any(|vote_slot| vote_slot.group != others[0].group)
+    }
+
+    /// Whether `disk` has come back blank, and its copies of the vote disks' files have yet to be zeroed. Only its header
+    /// need have been wiped, so they may be those of a history that was given up. They are zeroed before its vote slot comes online.
+    pub fn may_hold_foreign_vote_files(&self, disk: DiskId) -> bool {
+        let Some(behind) = self.disks.get(&disk).and_then(|it| it.behind) else { return false };
+        let has_been_online =
+            |it: &StoredVoteSlot| it.disk == disk && (it.online || it.changed > behind.since);
+        behind.rolled_back
+            && behind.lowest_stamp == Some(Stamp::default())
+            && !self.vote_slots.iter().any(has_been_online)
     }
 
     /// Does nothing unless `disk` has a vote slot.
@@ -262,6 +288,21 @@ mod tests {
         assert_eq!(dates(&whole)[1], (2, 3, 0));
         restarted.move_disk(disk, DiskState::Resyncing, DiskEvent::Restarted);
         assert!(catch_up(&mut restarted, 2).is_err() && !restarted.view.has_online_vote_slot(disk));
+    }
+
+    #[test]
+    fn a_vote_slot_has_whole_logs_only_from_a_proof_that_began_after_its_last_change() {
+        let (mut record, disk) = (next(&fixture::first_record(1, 4, &[])), DiskId(2));
+        record.move_disk(disk, DiskState::Offline, DiskEvent::Died);
+        record.view.logs_whole_in = record.epoch();
+        assert!(record.view.has_whole_logs(DiskId(1)) && !record.view.has_whole_logs(disk));
+        record = next(&record);
+        record.move_disk(disk, DiskState::Online, DiskEvent::Resynced);
+        assert_eq!(Vec::from_iter(record.view.refilling_vote_slots()), [disk]);
+        record.view.logs_whole_in = record.epoch();
+        let moved = with_votes(&record, &[2, 3, 4]).view;
+        assert_eq!(Vec::from_iter(moved.refilling_vote_slots()), [DiskId(4)]);
+        assert!(moved.has_whole_logs(disk) && !moved.has_whole_logs(DiskId(1)));
     }
 
     #[test]

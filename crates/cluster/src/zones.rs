@@ -48,6 +48,8 @@ pub enum Indispensable {
     Data(DiskId),
     #[error("too few vote disks are online at the other sites")]
     Votes,
+    #[error("the vote disks at the other sites are still catching up on the logs")]
+    Logs,
     #[error("the other sites' votes are in too few failure groups to show where a log ends")]
     Groups,
     #[error("no instance serves at another site")]
@@ -84,6 +86,8 @@ impl View {
         } else if groups(&left) < 3 && groups(&lost) > 1 {
             // The lost vote slots and one group that lies would be a quorum.
             Some(Indispensable::Groups)
+        } else if left.iter().any(|vote_slot| !self.has_whole_logs(vote_slot.disk)) {
+            Some(Indispensable::Logs)
         } else {
             let mut zones = self.members.iter().map(|member| self.zones.of_node(member.node));
             zones.all(|it| it == zone || it == 0).then_some(Indispensable::Instances)

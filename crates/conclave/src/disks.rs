@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use conclave_cluster::{View, Zones, check_vote_groups};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::config::{ByteSize, ConfigEdit, DiskConfig, Layout};
+use conclave_instance::status::{Logs, Status};
 use conclave_instance::{Deployment, Directory};
 use conclave_runtime::{Instant, Runtime};
 use conclave_storage::{NewDisk, Obstacle, Rebalancing, Reshape};
@@ -144,6 +145,7 @@ pub async fn run(runtime: &Runtime, directory: &Directory, arguments: Arguments)
         return print("The cluster carries on by itself. Afterwards, run `conclave disks sync`.\n");
     }
     operator.watch(&request).await;
+    operator.await_whole_logs().await?;
     operator.conclude(&request).await
 }
 
@@ -356,6 +358,23 @@ impl Operator<'_> {
             if news != reported && self.runtime.now() - reported_at >= REPORT_PERIOD {
                 eprintln!("{news}");
                 (reported_at, reported) = (self.runtime.now(), news);
+            }
+            self.runtime.sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// A disk that has just got a vote does not count until then.
+    async fn await_whole_logs(&self) -> Result<()> {
+        let (mut reported_at, mut reported) = (self.runtime.now(), None);
+        loop {
+            let status =
+                Status::collect(self.runtime, &self.deployment, &Default::default()).await?;
+            let Some(disk) = status.disks.iter().find(|it| it.logs == Some(Logs::Refilling)) else {
+                return Ok(());
+            };
+            if reported != Some(disk.id) && self.runtime.now() - reported_at >= REPORT_PERIOD {
+                eprintln!("Waiting: disk {} is catching up on the logs.", disk.id);
+                (reported_at, reported) = (self.runtime.now(), Some(disk.id));
             }
             self.runtime.sleep(POLL_PERIOD).await;
         }

@@ -146,7 +146,7 @@ impl Cluster<'_> {
 
     async fn remove(&mut self, id: NodeId) -> Result<()> {
         let instance = self.deployment.config.instance(id).cloned();
-        if instance.is_none() && !self.has_ever_served(id).await? {
+        if instance.is_none() && !self.has_ever_served(id).await? && !self.has_a_ring(id).await? {
             bail!(no_such("instance", id.0));
         }
         self.attach_to_other_than(id).await?;
@@ -187,6 +187,11 @@ impl Cluster<'_> {
 
     async fn has_ever_served(&self, id: NodeId) -> Result<bool> {
         Ok(self.view().await?.is_some_and(|view| view.latest_lives.contains_key(&id)))
+    }
+
+    /// An interrupted `add` leaves one.
+    async fn has_a_ring(&self, id: NodeId) -> Result<bool> {
+        Ok(Session::attach(self.runtime, &self.deployment, None).await?.has_ring(id).await?)
     }
 
     /// As the disks have it.

@@ -72,6 +72,12 @@ fn every_promise_holds_for_tenants_on_several_homes() {
 }
 
 #[test]
+fn no_payment_is_lost_when_every_vote_disk_is_swapped() {
+    let verdict = run(&Round::new(&[Fault::SwapVoteDisks]));
+    assert!(verdict.findings.is_empty(), "{verdict}");
+}
+
+#[test]
 fn every_promise_holds_while_sites_are_lost_and_cut_off() {
     let verdict = run(&Round::new(Fault::OF_A_SITE));
     println!("{verdict}");

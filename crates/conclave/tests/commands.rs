@@ -232,6 +232,18 @@ fn status_tells_an_evicted_instance_from_a_stopped_one() {
 }
 
 #[test]
+fn the_log_of_an_interrupted_add_can_be_freed() {
+    let cluster = Testbed::start(PROGRAM, small());
+    let path = cluster.directory().join("cluster.toml");
+    let config = fs::read(&path).unwrap();
+    cluster.succeed(["instances", "add", "3"]);
+    fs::write(&path, config).unwrap();
+    assert!(cluster.succeed(["fs", "ls"]).contains("db/redo-3"));
+    cluster.succeed(["instances", "remove", "3"]);
+    assert!(!cluster.succeed(["fs", "ls"]).contains("db/redo-3"));
+}
+
+#[test]
 fn instances_are_added_restarted_and_removed_and_mistakes_are_refused() {
     let testbed = Testbed::new(PROGRAM, Options { instances: 1, tls: true, ..small() });
     let _down = DownOnDrop(&testbed);

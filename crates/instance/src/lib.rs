@@ -33,6 +33,7 @@ pub mod failover;
 mod formatting;
 pub mod homes;
 mod life;
+mod logs;
 mod marks;
 pub mod monitor;
 mod remembered;

@@ -24,6 +24,8 @@ use crate::admin::{Report, ask_for_report};
 use crate::config::{Address, DiskConfig, InstanceConfig, Tolerance};
 use crate::failover::Failover;
 use crate::homes::{GroupStatus, HomeStatus};
+use crate::logs;
+pub use crate::logs::Logs;
 use crate::monitor::Progress;
 use crate::scrub::Scrub;
 use crate::sites::SiteStatus;
@@ -58,7 +60,7 @@ pub struct Status {
     pub settled: bool,
     /// Whether a majority of the vote disks answered, not counting those that are blank or old.
     pub vote_majority: bool,
-    /// What the disks of the epoch can lose.
+    /// What the disks of the epoch can lose at this moment.
     #[serde(default)]
     pub tolerance: Tolerance,
     /// Empty in a cluster without sites.
@@ -190,6 +192,9 @@ pub struct DiskStatus {
     pub id: DiskId,
     pub state: DiskState,
     pub vote: bool,
+    /// Absent unless it has a vote. While they are being refilled, its state is resyncing.
+    #[serde(default)]
+    pub logs: Option<Logs>,
     /// It holds no pages or runs.
     #[serde(default)]
     pub vote_only: bool,
@@ -211,6 +216,9 @@ pub struct DiskStatus {
     #[serde(default)]
     pub blank_or_old: bool,
     pub capacity_bytes: u64,
+    /// The capacity that its device must have, if it has less and so is kept out.
+    #[serde(default)]
+    pub needed_bytes: Option<u64>,
     pub used_bytes: Option<u64>,
     /// Its share of the free space that only deleting and compacting may use.
     pub headroom_bytes: Option<u64>,
@@ -258,8 +266,11 @@ impl Status {
         settings: &conclave_cluster::Settings,
     ) -> Result<Self, conclave_cluster::Error> {
         let config = &deployment.config;
-        let (seen, reports) = ask_everyone(runtime, deployment, settings).await?;
-        let storage = reports.values().flatten().find_map(|report| report.storage.as_ref());
+        let (mut seen, reports) = ask_everyone(runtime, deployment, settings).await?;
+        let control = reports.values().flatten().find(|report| report.storage.is_some());
+        let knows_logs = seen.view.as_mut().is_some_and(|view| logs::learn_from(view, control));
+        let logs_on = |disk| Logs::on(disk, &seen, knows_logs);
+        let storage = control.and_then(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
         let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
         let is_added = |it: &&DiskConfig| {
@@ -303,9 +314,13 @@ impl Status {
             disk_waits: disk_waits.collect(),
             settled: seen.settled,
             vote_majority: seen.has_vote_majority,
-            tolerance: Tolerance::of(&Vec::from_iter(disks.iter().filter(is_added).cloned())),
+            tolerance: Tolerance::now(
+                &Vec::from_iter(disks.iter().filter(is_added).cloned()),
+                |disk| logs_on(disk).is_none_or(|logs| logs == Logs::Whole),
+                is_all_mirrored(&seen),
+            ),
             instances,
-            disks: disks.iter().map(|disk| disk_status(disk, &seen, usage)).collect(),
+            disks: disks.iter().map(|it| disk_status(it, &seen, usage, logs_on(it.id))).collect(),
             disks_have_changed: seen.view.as_ref().is_some_and(|it| !config.has_the_disks_of(it)),
             rebalancing: storage.and_then(|storage| storage.rebalancing.clone()),
             scrub: Scrub::of_reports(
@@ -398,11 +413,19 @@ fn epoch_and_format(seen: &Observation, reports: &Reports) -> Option<(Epoch, boo
 }
 
 fn lost_mirror_sets(seen: &Observation) -> Vec<Vec<DiskId>> {
-    let Some(view) = &seen.view else { return Vec::new() };
-    let is_there = |id: &DiskId| {
-        view.is_online(*id) && seen.disks[id].is_ok() && !seen.blank_or_old.contains(id)
-    };
-    view.mirror_sets.iter().filter(|set| !set.iter().any(is_there)).cloned().collect()
+    let sets = seen.view.iter().flat_map(|view| &view.mirror_sets);
+    sets.filter(|set| !set.iter().any(|&disk| has_current_data(seen, disk))).cloned().collect()
+}
+
+fn is_all_mirrored(seen: &Observation) -> bool {
+    let mut disks = seen.view.iter().flat_map(|view| view.mirror_sets.iter().flatten());
+    disks.all(|&disk| has_current_data(seen, disk))
+}
+
+fn has_current_data(seen: &Observation, disk: DiskId) -> bool {
+    seen.view.as_ref().is_some_and(|view| view.is_online(disk))
+        && seen.disks[&disk].is_ok()
+        && !seen.blank_or_old.contains(&disk)
 }
 
 /// No epoch may take a restarted disk back without its mirror. The members then stay, and know of no wait.
@@ -538,13 +561,19 @@ fn wrong_clocks<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<conclave_s
     BTreeMap::from_iter(all.map(|clock| (clock.owner, *clock))).into_values().collect()
 }
 
-fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> DiskStatus {
+fn disk_status(
+    disk: &DiskConfig,
+    seen: &Observation,
+    usage: &[DiskUsage],
+    logs: Option<Logs>,
+) -> DiskStatus {
     let recorded = seen.view.as_ref().and_then(|view| view.disks.get(&disk.id));
     let answer = seen.disks[&disk.id].as_ref();
     // The record of a cluster with no instance running says nothing of what has happened since.
     let is_as_recorded = |boot| answer.is_ok_and(|header| header.boot == boot);
     let state = match recorded.filter(|it| is_as_recorded(it.boot)).map(|it| it.state) {
         _ if is_unheard(seen, disk.id) => DiskState::Unknown,
+        _ if logs == Some(Logs::Refilling) => DiskState::Resyncing,
         Some(conclave_cluster::DiskState::Online) => DiskState::Online,
         Some(conclave_cluster::DiskState::Resyncing) => DiskState::Resyncing,
         Some(conclave_cluster::DiskState::Offline) | None => DiskState::Offline,
@@ -554,6 +583,7 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         id: disk.id,
         state,
         vote: recorded.map_or(disk.vote, |recorded| recorded.vote),
+        logs,
         vote_only: disk.vote_only,
         refused_writes: answer.ok().map(|header| header.refused_writes),
         pid: None,
@@ -569,9 +599,12 @@ fn disk_status(disk: &DiskConfig, seen: &Observation, usage: &[DiskUsage]) -> Di
         blank_or_old: seen.blank_or_old.contains(&disk.id),
         capacity_bytes: answer
             .map_or(recorded.map_or(0, |it| it.capacity), |header| header.capacity),
+        needed_bytes: recorded
+            .map(|it| it.capacity)
+            .filter(|&needed| answer.is_ok_and(|header| header.capacity < needed)),
         used_bytes: usage.map(|usage| usage.used_bytes),
         headroom_bytes: usage.map(|usage| usage.headroom_bytes),
-        resync: usage.and_then(|usage| usage.resync),
+        resync: usage.and_then(|usage| usage.resync).filter(|it| it.total_bytes > 0),
         stalled_ms: answer.ok().map(|header| milliseconds(header.stalled_for)),
         engine: answer.ok().map(|it| if it.uses_io_uring { "io_uring" } else { "threads" }.into()),
         sector_bytes: answer.ok().map(|header| header.sector_bytes),

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use conclave_cluster::Membership;
 use conclave_mesh::Channel;
 use conclave_types::{DiskId, Epoch, Member, NodeId, codec};
 use futures::future::try_join_all;
@@ -33,7 +34,11 @@ pub struct Flaws {
 /// Each is answered only once the vote slots of the sender's view have been refilled.
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Check { bytes: Range<u64>, repair: bool },
+    /// Without any `bytes`, it asks what the refill has left undone.
+    Check {
+        bytes: Range<u64>,
+        repair: bool,
+    },
     MakeWhole,
 }
 
@@ -68,7 +73,9 @@ impl Redo {
             // That may have taken seconds. This is for what has been written meanwhile.
             let flaws = try_join_all(view.members.iter().map(ask)).await?;
             let are_whole = flaws.iter().all(|it| it.beyond_repair == 0);
-            // This renews the directories too.
+            let are_whole = are_whole
+                && (view.control != membership.me()
+                    || self.0.registrar.renew_rings().await.is_ok());
             let is_safe =
                 |log: &LogSpan| log.bytes() == 0 || view.member_on(log.member.node).is_some();
             let are_safe = self.sealed_logs().await?.iter().all(is_safe);
@@ -95,13 +102,7 @@ impl Redo {
 
     /// One that has been evicted finds nothing.
     async fn ask_owner(&self, member: Member, request: Request) -> Result<Flaws, Error> {
-        let membership = &self.0.membership;
-        let request = codec::encode(&(membership.view().epoch, request));
-        let reply = membership.mesh().call(member, Channel::RedoCheck, &request).await;
-        match reply.map(|reply| codec::decode(&reply).expect("members speak one protocol")) {
-            Err(_) | Ok(Err(Error::Evicted)) => Ok(Flaws::default()),
-            Ok(reply) => reply,
-        }
+        Ok(ask(&self.0.membership, member, request).await?.unwrap_or_default())
     }
 
     pub(crate) fn serve_checks(&self) {
@@ -117,6 +118,7 @@ impl Redo {
                 log.refilled.wait_until(|vote_layout| vote_layout.epoch >= epoch).await;
                 log.refill_waiters.fetch_sub(haste, Ordering::Relaxed);
                 codec::encode(&match request {
+                    Request::Check { bytes, .. } if bytes.is_empty() => log.left_undone().await,
                     Request::Check { bytes, repair } => log.check(bytes, repair).await,
                     Request::MakeWhole => log.make_whole().await,
                 })
@@ -125,7 +127,36 @@ impl Redo {
     }
 }
 
+/// Waits, without hurrying it, for `member` to refill the vote slots of the caller's view. Returns whether its ring is then whole.
+pub(crate) async fn is_refilled(membership: &Membership, member: Member) -> Result<bool, Error> {
+    let flaws = ask(membership, member, Request::Check { bytes: 0..0, repair: true }).await?;
+    Ok(flaws.is_some_and(|it| it.beyond_repair == 0 && !it.missed_copies))
+}
+
+/// `None` if either has been evicted.
+async fn ask(
+    membership: &Membership,
+    member: Member,
+    request: Request,
+) -> Result<Option<Flaws>, Error> {
+    let request = codec::encode(&(membership.view().epoch, request));
+    let reply = membership.mesh().call(member, Channel::RedoCheck, &request).await;
+    match reply.map(|reply| codec::decode(&reply).expect("members speak one protocol")) {
+        Err(_) | Ok(Err(Error::Evicted)) => Ok(None),
+        Ok(reply) => reply.map(Some),
+    }
+}
+
 impl Log {
+    /// A sealer goes by the vote layout of the log's last frame. So the vote slots have all that it needs only once they have a
+    /// frame that names them, and with it their reach.
+    async fn left_undone(&self) -> Result<Flaws, Error> {
+        let (quorum, (end, vote_layout)) = (self.ring.quorum()?, self.durable_end());
+        self.progress.wait_until(|it| it.settled >= end).await;
+        let missed_copies = quorum.has_changed_since(vote_layout);
+        Ok(Flaws { beyond_repair: self.has_gaps().into(), missed_copies, ..Flaws::default() })
+    }
+
     async fn check(&self, bytes: Range<u64>, repair: bool) -> Result<Flaws, Error> {
         let (outset, mut flaws) = (self.ring.group.outset().await?, Flaws::default());
         if bytes.start == 0 && self.is_cut_mark_damaged().await? {

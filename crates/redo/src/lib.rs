@@ -15,6 +15,7 @@
 //! | `registrar`, `seal`, `known_rings` | starting, sealing and retiring logs |
 //! | `read`, `locate`, `source` | reading them |
 //! | `repair`, `check` | giving a vote disk what it lacks |
+//! | `whole` | finding out when it lacks nothing of any ring |
 //! | `import` | a ring for the logs of an earlier release |
 //!
 //! # Invariants
@@ -45,6 +46,8 @@
 //!    has yet to count. One that was copied from another vote slot would turn one denial into two.
 //! 8. **The directory and the cut mark go to every online vote disk,** and again when the vote slots change. They
 //!    are believed only if so many deny a later version that none can have reached them all.
+//! 9. **A vote slot counts only once every ring in the catalog is whole on it,** whether or not that has a writer. The control node
+//!    sees to that, and alone says so (`whole`). A block that cannot be given to it is made needless by a checkpoint.
 
 mod ahead;
 mod backlog;
@@ -71,12 +74,13 @@ mod seal;
 mod source;
 mod space;
 mod tail;
+mod whole;
 mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_cluster::{Evicted, Membership, View};
+use conclave_cluster::{Evicted, LogEnd, Membership, View};
 use conclave_runtime::Runtime;
 use conclave_storage::DiskGroup;
 use conclave_types::{Epoch, HashMap, Member, NodeId, number_type};
@@ -93,6 +97,7 @@ use log::Log;
 pub use log::Usage;
 pub use read::{Chunk, Records};
 pub use registrar::EndFound;
+use registrar::Registrar;
 use ring::Ring;
 pub use ring::node_of_file;
 pub use room::Reservation;
@@ -110,6 +115,13 @@ pub struct LogSpan {
     pub member: Member,
     pub start: Lsn,
     pub end: Lsn,
+}
+
+impl LogSpan {
+    /// How the operator gives up all of a sealed log that cannot be read.
+    fn name_to_give_up(&self) -> LogEnd {
+        LogEnd::new(format!("{}-all", self.member), self.end.0)
+    }
 }
 
 /// The whole of one log. What was cut or retired can still be read, until it is overwritten.
@@ -202,6 +214,7 @@ struct Shared {
     membership: Membership,
     group: DiskGroup,
     log: Arc<Log>,
+    registrar: Arc<Registrar>,
     known_rings: Arc<KnownRings>,
     /// Those opened for reading so far. By life, since a node's ring may be discarded and made anew.
     readers: Mutex<HashMap<Member, Arc<OnceCell<Reader>>>>,
@@ -217,14 +230,16 @@ impl Redo {
         settings: Settings,
     ) -> Result<Self, Error> {
         let known_rings = Arc::new(KnownRings::default());
-        registrar::serve(&runtime, &membership, &group, &known_rings);
+        let registrar = registrar::serve(&runtime, &membership, &group, &known_rings);
         let opening = registrar::start(&membership, settings.capacity_bytes).await?;
         reach(&group, opening.0.vote_layout.epoch).await?;
         let ring = Ring::open(&group, membership.me().node).await?;
         let log = Log::start(&membership, ring, opening, settings)?;
         let readers = Mutex::default();
         runtime.spawn(known_rings.clone().keep_up(membership.clone(), group.clone()));
-        let redo = Self(Arc::new(Shared { runtime, membership, group, log, known_rings, readers }));
+        runtime.spawn(registrar.clone().keep_rings_whole());
+        let shared = Shared { runtime, membership, group, log, registrar, known_rings, readers };
+        let redo = Self(Arc::new(shared));
         redo.serve_checks();
         redo.hold_vote_slots_until_whole();
         if redo.0.log.has_predecessors() {
@@ -311,6 +326,22 @@ impl Redo {
         self.0.log.wait_for_pressure(fraction).await
     }
 
+    /// Waits until this log needs a block that some vote disk lacks, and cannot be given. Only a cut ends that.
+    pub async fn wait_for_gaps(&self) -> Result<(), Evicted> {
+        let log = &self.0.log;
+        loop {
+            let seen = log.gaps_end.get();
+            if log.has_gaps() {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                _ = log.gaps_end.wait_until(|now| *now != seen) => {}
+                () = self.0.membership.evicted() => return Err(Evicted),
+            }
+        }
+    }
+
     /// The unretired logs of all who are absent from a view at least as new as the caller's, in
     /// order of member. A log's span never changes once it has been given out here.
     pub async fn sealed_logs(&self) -> Result<Vec<LogSpan>, Error> {
@@ -353,14 +384,17 @@ impl Redo {
             outcome => return outcome,
         };
         // A search cannot tell a block that is lost from one that is overwritten, but the directory can.
-        Err(match self.sealed_logs().await?.into_iter().find(|log| log.member == member) {
-            None => Error::Cut,
-            Some(log) if error == Error::Cut && chunk.start() >= log.start => Error::Corrupt {
-                node: member.node,
-                detail: format!("a block after position {} is sound on no copy", chunk.start()),
-            },
-            Some(_) => error,
-        })
+        let log = self.sealed_logs().await?.into_iter().find(|log| log.member == member);
+        let log = log.ok_or(Error::Cut)?;
+        let flaw = match error {
+            Error::Cut if chunk.start() >= log.start => {
+                format!("a block after position {} is sound on no copy", chunk.start())
+            }
+            Error::Corrupt { detail, .. } => detail,
+            other => return Err(other),
+        };
+        let detail = seal::with_advice(&flaw, &log.name_to_give_up());
+        Err(Error::Corrupt { node: member.node, detail })
     }
 
     /// A search that knows no end of the log can be misled by the node's next log.

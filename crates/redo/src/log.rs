@@ -64,7 +64,9 @@ pub(crate) struct Log {
     pub(crate) progress: Watched<Progress>,
     /// Every vote slot that was online in this vote layout has been given all that is needed.
     pub(crate) refilled: Watched<VoteLayout>,
-    /// How many wait for that, and so hurry it.
+    /// But for some blocks before this one, which the refill could not give them.
+    pub(crate) gaps_end: Watched<u64>,
+    /// How many wait for the refill, and so hurry it.
     pub(crate) refill_waiters: AtomicUsize,
     /// The online vote slots of this vote layout were seen to have all that is needed before this block.
     pub(crate) whole: tokio::sync::Mutex<(VoteLayout, u64)>,
@@ -114,7 +116,7 @@ impl Log {
             "redo invariant 3: a writer's view goes back"
         );
         let me = membership.me();
-        // The first write was that of the ring's maker, perhaps in this very epoch.
+        // The first write was that of the control node, perhaps in this very epoch.
         let version = Version { vote_layout: opening.vote_layout, writes: 1 };
         let mark = CutMark { version, incarnation: me.incarnation, cut: opening };
         let log = Arc::new(Self {
@@ -141,6 +143,7 @@ impl Log {
             pressure: Notify::new(),
             progress: Watched::new(Progress { settled: first, ..Progress::default() }),
             refilled: Watched::default(),
+            gaps_end: Watched::default(),
             refill_waiters: AtomicUsize::new(0),
             whole: tokio::sync::Mutex::default(),
             repairing: tokio::sync::Mutex::default(),
@@ -320,6 +323,11 @@ impl Log {
     pub(crate) fn needed(&self) -> (Vec<(Member, Range<u64>)>, u64) {
         let space = self.space.lock();
         (space.needed(self.me), space.free_end())
+    }
+
+    /// See [`Space::durable_end`].
+    pub(crate) fn durable_end(&self) -> (u64, VoteLayout) {
+        self.space.lock().durable_end()
     }
 
     pub(crate) fn span(&self) -> LogSpan {

@@ -172,7 +172,7 @@ impl Quorum {
         self.vote_slots.len() < COPIES as usize && self.vote_slots.len() < then.vote_slots.into()
     }
 
-    fn steady_since(&self, then: VoteLayout) -> VoteSlotSet {
+    pub(crate) fn steady_since(&self, then: VoteLayout) -> VoteSlotSet {
         self.those(|vote_slot| vote_slot.changed <= then.epoch)
     }
 

@@ -91,21 +91,27 @@ impl Records {
 
 pub(crate) async fn read(reader: &Reader, chunk: Chunk) -> Result<Records, Error> {
     let block = reader.locate(chunk.from, false).await?;
-    match read_from(reader, chunk, block).await {
-        // A cut at the chunk's start releases the empty frames that lie there.
-        Err(Error::Cut) => match reader.locate(chunk.from, true).await {
-            Ok(later) if later > block => {
-                reader
-                    .source
-                    .ring
-                    .runtime
-                    .probe("redo: a reader passes over empty frames that are gone");
-                read_from(reader, chunk, later).await
+    let outcome = match read_from(reader, chunk, block).await {
+        // A cut at the chunk's start releases the empty frames that lie there. They may be overwritten, and no new disk is given them.
+        Err(error @ (Error::Cut | Error::Corrupt { .. })) => {
+            match reader.locate(chunk.from, true).await {
+                Ok(later) if later > block => {
+                    reader
+                        .source
+                        .ring
+                        .runtime
+                        .probe("redo: a reader passes over empty frames that are gone");
+                    read_from(reader, chunk, later).await
+                }
+                _ => Err(error),
             }
-            _ => Err(Error::Cut),
-        },
+        }
         outcome => outcome,
-    }
+    };
+    outcome.map_err(|error| match error {
+        Error::Corrupt { detail, .. } => reader.source.ring.damage(detail),
+        other => other,
+    })
 }
 
 async fn read_from(reader: &Reader, chunk: Chunk, block: u64) -> Result<Records, Error> {
@@ -143,7 +149,7 @@ impl<'a> Frames<'a> {
     async fn unpack_next(&mut self, wanted: Lsn) -> Result<(), Error> {
         let number = self.next.block;
         let (ring, flaw) = (&self.reader.source.ring, "does not hold what its header says");
-        let damage = || ring.damage(format!("the frame at block {number} {flaw}"));
+        let damage = || ring.flaw(format!("the frame at block {number} {flaw}"));
         self.fetch(1, wanted).await?;
         let follows = |frame: &Frame| match self.bytes.is_empty() {
             true => frame.start.block == number && frame.start.lsn <= self.next.lsn,

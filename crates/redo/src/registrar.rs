@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use conclave_cluster::{LogEnd, Membership, Need};
+use conclave_cluster::{Event, LogEnd, Membership, Need};
 use conclave_mesh::Channel;
 use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, Priority};
-use conclave_types::{Epoch, Member, NodeId, codec};
+use conclave_types::{Epoch, Incarnation, Member, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -129,7 +129,7 @@ pub(crate) fn serve(
     membership: &Membership,
     group: &DiskGroup,
     known_rings: &Arc<KnownRings>,
-) {
+) -> Arc<Registrar> {
     let registrar = Arc::new(Registrar {
         runtime: runtime.clone(),
         membership: membership.clone(),
@@ -139,24 +139,26 @@ pub(crate) fn serve(
         shelves: OnceCell::new(),
     });
     runtime.spawn(registrar.clone().renew_after_changes());
+    let server = registrar.clone();
     membership.mesh().serve_calls(Channel::Redo, move |from, request| {
-        let registrar = registrar.clone();
+        let registrar = server.clone();
         let (epoch, request) = codec::decode(&request).expect("members speak one protocol");
         async move {
             let answer = registrar.answer_or_wait(from, epoch, request).await;
             answer.unwrap_or_else(|error| codec::encode(&Reply::<()>::Err(error)))
         }
     });
+    registrar
 }
 
 fn reply<T: Serialize>(logs: impl IntoIterator<Item = T>) -> Vec<u8> {
     codec::encode(&Reply::Ok(Vec::from_iter(logs)))
 }
 
-struct Registrar {
-    runtime: Runtime,
-    membership: Membership,
-    group: DiskGroup,
+pub(crate) struct Registrar {
+    pub(crate) runtime: Runtime,
+    pub(crate) membership: Membership,
+    pub(crate) group: DiskGroup,
     known_rings: Arc<KnownRings>,
     /// Those that this member knew when it took over, and has yet to load.
     unloaded: parking_lot::Mutex<BTreeMap<NodeId, Ring>>,
@@ -167,10 +169,10 @@ struct Registrar {
 /// each request runs to its end, so a directory's writes never overlap.
 type Shelf = Arc<Mutex<Option<Kept>>>;
 
-struct Kept {
-    ring: Ring,
+pub(crate) struct Kept {
+    pub(crate) ring: Ring,
     /// As this member has last written it, or else as it has read it.
-    directory: Directory,
+    pub(crate) directory: Directory,
     is_written: bool,
 }
 
@@ -251,9 +253,12 @@ impl Registrar {
             }
             Request::Check { node, repair } => reply(self.check(node, repair).await?),
             Request::Provide { node, capacity_bytes } => {
-                let _alone = self.shelf(node).await?;
+                let alone = self.shelf(node).await?;
                 self.require_member(from)?;
                 Ring::create(&self.group, node, capacity_bytes).await?;
+                drop(alone);
+                // From now on its directory is renewed like any other.
+                self.tidy(node, None).await?;
                 reply(None::<LogSpan>)
             }
             Request::Discard(node) => reply(self.discard(from, node).await?),
@@ -308,7 +313,7 @@ impl Registrar {
     }
 
     /// `None` if the ring was never made whole, or has been discarded.
-    async fn kept(
+    pub(crate) async fn kept(
         &self,
         node: NodeId,
     ) -> Result<Option<OwnedMappedMutexGuard<Option<Kept>, Kept>>, Error> {
@@ -346,15 +351,11 @@ impl Registrar {
         kept.store(kept.directory.clone()).await?;
         let mut directory = kept.directory.clone();
         if directory.open.is_none_or(|(life, _)| life != member.incarnation) {
-            let ring = &kept.ring;
-            self.seal(ring, &mut directory).await?;
-            // The new log can then be sealed even if its writer never writes.
-            let first = Places::Log(directory.next_start.block..directory.next_start.block + 1);
-            ring.on_all_vote_slots(|vote_slot| {
-                ring.write(vote_slot, first.clone(), ring.filler(), Priority::Redo)
-            })
-            .await?;
-            directory.open = Some((member.incarnation, ring.quorum()?.vote_layout()));
+            // A later sealer needs the last log's cut mark until its end is stored.
+            self.seal(&kept.ring, &mut directory).await?;
+            kept.store(directory).await?;
+            directory = kept.directory.clone();
+            directory.open = Some((member.incarnation, kept.prepare_opening().await?));
             kept.store(directory).await?;
             self.runtime.probe("redo: a log has been opened");
         }
@@ -370,7 +371,13 @@ impl Registrar {
         if directory.open_log(node).is_some_and(|(it, _)| !self.membership.view().contains(it)) {
             self.seal(&kept.ring, &mut directory).await?;
         }
-        directory.sealed.retain(|log| Some(log.member) != retired);
+        directory.sealed.retain(|log| {
+            let is_given_up = self.given_up().contains(&log.span().name_to_give_up());
+            if is_given_up {
+                tracing::error!(member = %log.member, "a redo log is given up on the operator's word");
+            }
+            Some(log.member) != retired && !is_given_up
+        });
         kept.store(directory).await?;
         Ok(kept.directory.clone())
     }
@@ -408,19 +415,35 @@ impl Registrar {
     async fn load(&self, ring: Ring) -> Result<Kept, Error> {
         let Heard { newest, is_certain, has_failed_vote_slot } =
             ring.read_register::<Directory>(VoteLayout::default()).await?;
-        let directory = match newest {
-            Some(directory) => directory,
-            None if has_failed_vote_slot => return Err(conclave_storage::Error::Unreadable.into()),
-            None => return Err(ring.damage("no copy of its directory is sound".into())),
+        let flaw = match newest {
+            Some(_) => "too few vote disks can tell whether its directory lists every log",
+            None => "no copy of its directory is sound",
         };
-        if !is_certain {
+        let directory = newest.unwrap_or_default();
+        if !is_certain && self.may_have_had_a_log(ring.format.node) {
             let [epoch, writes] = directory.label().order;
             let name = LogEnd::new(format!("directory-{}-{epoch}", ring.format.node), writes);
-            let flaw = "too few vote disks can tell whether its directory lists every log".into();
-            Doubt { name, flaw, has_failed_vote_slot }.overrule(&ring, self.given_up())?;
+            Doubt { name, flaw: flaw.into(), has_failed_vote_slot }
+                .overrule(&ring, self.given_up())?;
         }
         let is_written = self.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
         Ok(Kept { ring, directory, is_written })
+    }
+
+    /// For a node whose ring this control node has yet to load. It has had no log if it has had no life, or if its first began
+    /// after the last eviction, and so has known no other control node.
+    fn may_have_had_a_log(&self, node: NodeId) -> bool {
+        let Some(&incarnation) = self.membership.view().latest_lives.get(&node) else {
+            return false;
+        };
+        let (history, admission) =
+            (self.membership.history(), Event::Admitted(Member { node, incarnation }));
+        let mut since = history.iter().skip_while(|epoch| !epoch.events.contains(&admission));
+        let may_change_control =
+            |event: &Event| matches!(event, Event::Evicted { .. } | Event::ColdStart);
+        incarnation != Incarnation(1)
+            || since.next().is_none()
+            || since.flat_map(|epoch| &epoch.events).any(may_change_control)
     }
 
     fn given_up(&self) -> &[LogEnd] {
@@ -446,8 +469,25 @@ impl Registrar {
 }
 
 impl Kept {
+    /// Writes all that it takes to seal the next log even if its writer never writes, on every online vote slot of the
+    /// vote layout that it returns.
+    async fn prepare_opening(&self) -> Result<VoteLayout, Error> {
+        let (ring, first) = (&self.ring, self.directory.next_start.block);
+        let fill = |vote_slot| {
+            ring.write(vote_slot, Places::Log(first..first + 1), ring.filler(), Priority::Redo)
+        };
+        loop {
+            let before = ring.quorum()?.vote_layout();
+            tokio::try_join!(biased; ring.on_all_vote_slots(fill), ring.clear_marks())?;
+            let after = ring.quorum()?;
+            if !after.has_changed_since(before) {
+                return Ok(after.vote_layout());
+            }
+        }
+    }
+
     /// Writes `directory`, unless both it and the vote slots are as they were at the last write.
-    async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
+    pub(crate) async fn store(&mut self, mut directory: Directory) -> Result<(), Error> {
         let is_reseated = self.ring.quorum()?.has_changed_since(directory.version().vote_layout)
             && !self.ring.runtime.planted(Bug("SealerTellsWhatItOnlyRead"));
         if directory != self.directory || is_reseated || !self.is_written {

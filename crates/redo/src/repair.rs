@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use conclave_cluster::VoteSlot;
@@ -19,16 +20,24 @@ use crate::block::{Label, Testimony};
 use crate::check::Flaws;
 use crate::log::{Log, Progress};
 use crate::quorum::{COPIES, Quorum};
-use crate::ring::{Places, block_at};
+use crate::ring::{Places, REACH, block_at};
 
 /// The most places that are read at once. Each piece costs a round trip to the farthest vote slot.
 pub(crate) const PIECE_BLOCKS: u64 = 512;
 
 /// A refill that is in no hurry reads so many, and then rests for so many times as long as that took. It follows a restart
 /// or a disk's return, when the backlog of work needs the link.
-const PACED_PIECE_BLOCKS: u64 = 64;
-const RESTS_AFTER_REPAIR: u32 = 3;
+pub(crate) const PACED_PIECE_BLOCKS: u64 = 64;
+pub(crate) const RESTS_AFTER_REPAIR: u32 = 3;
 const RESTS_AFTER_NONE: u32 = 7;
+
+/// A log that has taken no record for so long leaves the link to its refill.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+
+/// Its group may have changed, if that was no [change](VoteSlot::changed).
+fn is_unchanged(then: &VoteSlot, now: &VoteSlot) -> bool {
+    (then.disk, then.changed) == (now.disk, now.changed)
+}
 
 /// One place in the ring, as the log stood at some moment.
 #[derive(Clone, Copy)]
@@ -72,10 +81,10 @@ impl Log {
     async fn refill(&self, quorum: &Quorum) -> Result<(), Error> {
         self.renew_cut_mark().await?;
         let since = self.refilled.get();
-        let is_new = |vote_slot: &VoteSlot| {
-            vote_slot.changed.max(vote_slot.moved) > since.epoch || since.vote_slots == 0
-        };
-        let vote_slots = Vec::from_iter(quorum.online_vote_slots().filter(is_new));
+        // A vote slot that has returned may have what the others still lack.
+        let is_for_all = since.vote_slots == 0 || self.has_gaps();
+        let is_new = |it: &VoteSlot| is_for_all || it.changed.max(it.moved) > since.epoch;
+        let mut vote_slots = Vec::from_iter(quorum.online_vote_slots().filter(is_new));
         if vote_slots.is_empty() {
             return Ok(());
         }
@@ -83,27 +92,70 @@ impl Log {
         let Progress { queued_from, .. } = adopted.await;
         self.progress.wait_until(|it| it.settled >= queued_from).await;
         let others = quorum.online_vote_slots().count() - vote_slots.len();
-        let mut lacks_copies = false;
+        let (mut lacks_copies, mut gaps_end, mut marked) = (false, 0, quorum.vote_layout());
+        let round_trip = self.round_trip_to(&vote_slots).await?;
+        let (mut last_end, mut appended_at) = (self.end(), self.runtime.now());
         for (_, Range { mut start, end }) in self.needed().0 {
             while start < end.min(queued_from) {
+                let now = self.ring.quorum()?;
+                if now.has_changed_since(marked) {
+                    // No block can be recovered without it, so it does not wait for the next refill.
+                    self.renew_cut_mark().await?;
+                    marked = now.vote_layout();
+                    vote_slots.retain(|it| now.those(|other| is_unchanged(it, other)) != 0);
+                }
+                if std::mem::replace(&mut last_end, self.end()) != last_end {
+                    appended_at = self.runtime.now();
+                }
                 let is_hurried = lacks_copies
                     || self.refill_waiters.load(Ordering::Relaxed) > 0
-                    || self.ring.quorum()?.has_changed_since(quorum.vote_layout())
+                    || marked != quorum.vote_layout()
+                    || since.vote_slots > 0 && self.runtime.now() - appended_at > IDLE_AFTER
                     || self.runtime.planted(Bug("RefillFillsTheLink"));
                 let size = if is_hurried { PIECE_BLOCKS } else { PACED_PIECE_BLOCKS };
                 let piece = start..end.min(queued_from).min(start + size);
                 let (began, mut flaws) = (self.runtime.now(), Flaws::default());
                 start = piece.end;
                 self.repair(piece, &vote_slots, Errand::Refill, &mut flaws).await?;
+                if flaws.beyond_repair > 0 || flaws.missed_copies {
+                    self.runtime.probe("redo: a refill has left a gap");
+                    gaps_end = start;
+                    self.gaps_end.update(|it| *it = start.max(*it));
+                }
                 lacks_copies = flaws.damaged > 0 && others < COPIES as usize;
                 if !is_hurried && !lacks_copies && flaws.checked > 0 {
                     let rests =
                         if flaws.damaged > 0 { RESTS_AFTER_REPAIR } else { RESTS_AFTER_NONE };
-                    self.runtime.sleep(rests * (self.runtime.now() - began)).await;
+                    // The way to a far disk takes time, but not the link's.
+                    let travel = round_trip * (1 + u32::from(flaws.damaged > 0));
+                    self.runtime
+                        .sleep(rests * (self.runtime.now() - began).saturating_sub(travel))
+                        .await;
                 }
             }
         }
+        self.gaps_end.set(gaps_end);
         Ok(())
+    }
+
+    /// Of the farthest. The better of two tries, since one may wait in a queue.
+    async fn round_trip_to(&self, vote_slots: &[VoteSlot]) -> Result<Duration, Error> {
+        let mut least = Duration::MAX;
+        for _ in 0..2 {
+            let began = self.runtime.now();
+            try_join_all(
+                vote_slots.iter().map(|it| self.ring.read(it.disk, REACH, Priority::Redo)),
+            )
+            .await?;
+            least = least.min(self.runtime.now() - began);
+        }
+        Ok(least)
+    }
+
+    /// Whether some block is still needed that a refill could not give to a vote slot. A cut ends that.
+    pub(crate) fn has_gaps(&self) -> bool {
+        let gaps_end = self.gaps_end.get();
+        self.needed().0.iter().any(|(_, numbers)| numbers.start < numbers.end.min(gaps_end))
     }
 
     /// Gives each online vote slot all that is needed, for any may have lost blocks unnoticed. It stops at a block that is

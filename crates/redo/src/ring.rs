@@ -89,19 +89,22 @@ impl Ring {
             created => created,
         }?;
         let unfinished = Self::over(group, node, file.clone());
-        let (mut directory, mut cut_mark) = (Directory::default(), CutMark::default());
-        // A vote slot that returns meanwhile must have them too, since nobody renews them before the ring is first used.
+        let mut directory = Directory::default();
+        // A vote slot that returns meanwhile must have them too.
         while unfinished.quorum()?.has_changed_since(directory.version().vote_layout) {
-            tokio::try_join!(
-                biased;
-                unfinished.write_register(&mut directory),
-                unfinished.write_register(&mut cut_mark),
-                unfinished.on_all_vote_slots(|vote_slot| unfinished.write_reach(vote_slot, Incarnation(0), 0)),
-            )?;
+            tokio::try_join!(biased; unfinished.write_register(&mut directory), unfinished.clear_marks())?;
             group.raise_stamp().await?;
         }
         group.extend(&name, file.size() + BLOCK_BYTES).await?;
         Ok(Self::over(group, node, file))
+    }
+
+    /// Gives every online vote slot the cut mark and the reach of a log that has yet to be written. The stored directory must
+    /// have no open log. The last writer has been evicted, so this epoch outranks its cut marks.
+    pub(crate) async fn clear_marks(&self) -> Result<(), Error> {
+        let mut cut_mark = CutMark::default();
+        let reaches = self.on_all_vote_slots(|it| self.write_reach(it, Incarnation(0), 0));
+        tokio::try_join!(biased; self.write_register(&mut cut_mark), reaches).map(drop)
     }
 
     /// For a node that is known to have had a ring.
@@ -147,6 +150,11 @@ impl Ring {
     pub(crate) fn damage(&self, detail: String) -> Error {
         tracing::error!(node = %self.format.node, "a redo log is damaged: {detail}");
         self.runtime.probe("redo: a log is damaged");
+        self.flaw(detail)
+    }
+
+    /// The same without a word in the log, for a caller that may yet do without those blocks.
+    pub(crate) fn flaw(&self, detail: String) -> Error {
         Error::Corrupt { node: self.format.node, detail }
     }
 

@@ -53,10 +53,13 @@ impl Doubt {
             tracing::warn!("a vote disk cannot be read, and {flaw}; see `{}`", name.flag());
             Err(conclave_storage::Error::Unreadable.into())
         } else {
-            let advice = "bring back any that are away, or restore a backup, or see";
-            Err(ring.damage(format!("{flaw}; {advice} `{}`", name.flag())))
+            Err(ring.damage(with_advice(&flaw, &name)))
         }
     }
+}
+
+pub(crate) fn with_advice(flaw: &str, name: &LogEnd) -> String {
+    format!("{flaw}; bring back any that are away, or restore a backup, or see `{}`", name.flag())
 }
 
 /// The extent of the log that `member` began at `opening`. Its writer has been fenced. On return every online
@@ -69,15 +72,15 @@ pub(crate) async fn seal(
     let heard = ring.read_register::<CutMark>(opening.vote_layout).await?;
     let mark = heard.newest.filter(|mark| mark.incarnation == member.incarnation);
     let cut = mark.map_or(opening, |mark| mark.cut);
-    if !heard.is_certain {
+    let first_block = cut.boundary.block;
+    let search =
+        Search { ring, member, cut, given_up, lap: first_block..first_block + ring.blocks };
+    if !(heard.is_certain || mark.is_none() && search.still_has_its_opening().await?) {
         let name = LogEnd::new(format!("{member}-cut"), cut.boundary.block);
         let flaw = "too few vote disks can tell how far it was cut".into();
         Doubt { name, flaw, has_failed_vote_slot: heard.has_failed_vote_slot }
             .overrule(ring, given_up)?;
     }
-    let first_block = cut.boundary.block;
-    let search =
-        Search { ring, member, cut, given_up, lap: first_block..first_block + ring.blocks };
     let (start, reaches) =
         tokio::try_join!(biased; search.find_start(), ring.read_all(REACH, Priority::Redo))?;
     let (end, kept) = search.scan(start, reaches).await?;
@@ -115,6 +118,18 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// Whether enough vote slots have been sent the whole log, and show that it has not come round to its first place again.
+    /// It can then be recovered from there, however far it was cut.
+    async fn still_has_its_opening(&self) -> Result<bool, Error> {
+        let (first, since) = (self.lap.start, self.cut.vote_layout);
+        let Polls { quorum, blocks, .. } = match self.poll(first..first + 1).await {
+            Err(Error::Corrupt { .. }) => return Ok(false),
+            polls => polls?,
+        };
+        let intact = blocks[0].deny | quorum.those(|it| blocks[0].holders.contains(it));
+        Ok(!quorum.may_have_reached_all(intact & quorum.steady_since(since), since))
+    }
+
     /// The polls from a block that was durable, or from the log's first. That tells by which vote slots the next may have been.
     async fn find_start(&self) -> Result<Polls, Error> {
         let mut end = self.lap.end;

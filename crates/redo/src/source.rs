@@ -110,7 +110,7 @@ impl Source {
         match found.await {
             Ok(Some(blocks)) => Ok(blocks),
             Ok(None) | Err(Error::Storage(_)) if is_overwritten => Err(Error::Cut),
-            Ok(None) => Err(self.ring.damage(format!("block {first} is sound on no copy"))),
+            Ok(None) => Err(self.ring.flaw(format!("block {first} is sound on no copy"))),
             Err(error) => Err(error),
         }
     }

@@ -63,6 +63,11 @@ impl Space {
         earlier.chain([(me, self.ends[0].boundary.block..self.last().boundary.block)]).collect()
     }
 
+    /// The block after the last durable frame, and the vote layout of that frame or of the log's opening.
+    pub(crate) fn durable_end(&self) -> (u64, VoteLayout) {
+        (self.last().boundary.block, self.last().vote_layout)
+    }
+
     /// The oldest unpacked block that must be kept.
     pub(crate) fn floor(&self) -> u64 {
         self.predecessors.first().map_or(self.ends[0].unpacked, |log| log.first_block)

@@ -25,7 +25,8 @@
 //!    It compares everything if the disk is older than the stamp, or if a member has gone
 //!    without handing that memory on, and may have written without the disk. A copy that a write may
 //!    have raced with is done again. The metadata is not copied, but written anew from memory. A vote disk
-//!    catches up on its files first, and is online for them from then on.
+//!    catches up on its files first, and is online for them from then on. If it has come back blank, its copies of those
+//!    read as zeros, and are zeroed before that: a blank header does not make the rest blank.
 //! 5. **Readers of a plain file agree, even about a write whose writer died.** Reads take the first
 //!    online copy that matches its checksum, and that is written last. Writers log their intent with the control node,
 //!    which lets overlapping ones take turns, and makes a dead writer's copies equal in its turn.

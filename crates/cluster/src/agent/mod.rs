@@ -76,6 +76,8 @@ pub(crate) struct Agent {
     /// Those of the view in `standing`.
     pub epoch: AtomicU64,
     pub is_primary: AtomicBool,
+    /// [`View::logs_whole_in`], as far as this member has proved it. Below level 7 nothing else has it.
+    pub logs_whole_in: AtomicU64,
     /// What `standing` has, for those who must take no lock. They are changed under that lock.
     pub view: arc_swap::ArcSwapOption<View>,
     pub has_ended: AtomicBool,
@@ -139,6 +141,7 @@ impl Agent {
             admission: OnceLock::new(),
             standing: Watched::default(),
             epoch: AtomicU64::default(),
+            logs_whole_in: AtomicU64::default(),
             is_primary: AtomicBool::default(),
             view: Default::default(),
             has_ended: AtomicBool::new(false),

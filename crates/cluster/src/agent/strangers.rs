@@ -11,7 +11,7 @@ use super::Agent;
 use crate::Error::UnknownFormat;
 use crate::lineage::prevailing;
 use crate::observe::{records_in, survey_all};
-use crate::record::{FORMAT_VERSION, Record};
+use crate::record::{FORMAT_WITHOUT_WHOLE_LOGS, Record};
 
 /// The disks that were last found to hold a record of another history, and those records.
 #[derive(Default)]
@@ -36,7 +36,8 @@ impl Agent {
         let fence = survey.record.filter(|_| survey.header.boot == header.boot);
         let fence = fence.ok_or(Error::Rebooted)?;
         // One disk from an older release must not stop the members of this one.
-        let is_older = |error| matches!(error, UnknownFormat(format) if format < FORMAT_VERSION);
+        let is_older =
+            |error| matches!(error, UnknownFormat(format) if format < FORMAT_WITHOUT_WHOLE_LOGS);
         if self.record.get().is_some() && Record::decode(&fence.payload).is_err_and(is_older) {
             return Err(Error::OtherHistory);
         }

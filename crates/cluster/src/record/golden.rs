@@ -71,6 +71,17 @@ fn what_level_6_adds_keeps_its_bytes() {
     assert_eq!(conclave_types::codec::encode(&(events, Slowness::Loading)), [13, 14, 3]);
 }
 
+#[test]
+fn format_9_adds_one_number_and_one_event() {
+    let (mut record, mut golden) = (full_record(), bytes_of(include_str!("format-8.hex")));
+    (record.view.level, record.view.logs_whole_in) = (Level::V0_7, Epoch(300));
+    golden[..2].copy_from_slice(&[9, 7]);
+    golden.extend([0xac, 0x02]);
+    assert_eq!(hex::encode(record.encode()), hex::encode(&golden));
+    assert_eq!(Record::decode(&golden).unwrap(), record);
+    assert_eq!(codec::encode(&Event::LogsWhole), [14]);
+}
+
 /// Release 0.1 wrote these, with two instances and four disks, of which disk 4 had died.
 #[test]
 fn format_7_is_read_and_written_as_release_0_1_does() {

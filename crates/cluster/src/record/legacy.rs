@@ -141,7 +141,8 @@ convert! {
         demotion: None,
         disks: map_values(old.disks, Disk::from),
         zones: Default::default(),
-        vote_slots: Vec::new()
+        vote_slots: Vec::new(),
+        logs_whole_in: Epoch(0)
     },
     |new| {
         disks: map_values(new.disks, LegacyDisk::from),

@@ -1,6 +1,6 @@
 //! The epoch record: the one value that the vote disks decide, and that every disk enforces.
 //!
-//! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] in the common encoding.
+//! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] and [`View::logs_whole_in`] in the common encoding.
 
 #[cfg(test)]
 mod golden;
@@ -23,13 +23,17 @@ use crate::{Timeline, Timing, View};
 use legacy::LegacyRecord;
 
 /// That of the record alone. The formats of the layers above follow [`View::level`].
-pub(crate) const FORMAT_VERSION: u8 = 8;
+pub(crate) const FORMAT_VERSION: u8 = 9;
+
+/// That of levels 2 to 6, which ends with the [`Record`].
+pub(crate) const FORMAT_WITHOUT_WHOLE_LOGS: u8 = 8;
 
 /// A test build can pose as the next release, whose records this one could not read.
 fn format_at(level: Level) -> Option<u8> {
     match level {
         Level::LEGACY => Some(legacy::FORMAT_VERSION),
-        _ if (Level::V0_2..=Level::CURRENT).contains(&level) => Some(FORMAT_VERSION),
+        _ if (Level::V0_2..Level::V0_7).contains(&level) => Some(FORMAT_WITHOUT_WHOLE_LOGS),
+        Level::V0_7 => Some(FORMAT_VERSION),
         _ => (Bug::CAN_BE_PLANTED && level == Level::CURRENT.next()).then_some(FORMAT_VERSION + 1),
     }
 }
@@ -110,6 +114,7 @@ impl Record {
             disks,
             zones: Default::default(),
             vote_slots: Vec::new(),
+            logs_whole_in: Epoch(0),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
             storage_root: Bytes::new(),
@@ -139,7 +144,8 @@ impl Record {
             format_at(self.view.level).expect("invariant 14: a level that this program has");
         Bytes::from(match self.view.level {
             Level::LEGACY => codec::encode(&(format, LegacyRecord::from(self.clone()))),
-            _ => codec::encode(&(format, self)),
+            level if level < Level::V0_7 => codec::encode(&(format, self)),
+            _ => codec::encode(&(format, self, self.view.logs_whole_in)),
         })
     }
 
@@ -148,7 +154,11 @@ impl Record {
         let decoded =
             match Level::of_record(bytes).filter(|&level| format_at(level) == Some(format)) {
                 Some(Level::LEGACY) => codec::decode::<LegacyRecord>(rest).map(Self::from),
-                Some(_) => codec::decode(rest),
+                Some(level) if level < Level::V0_7 => codec::decode(rest),
+                Some(_) => codec::decode(rest).map(|(record, logs_whole_in): (Self, _)| Self {
+                    view: View { logs_whole_in, ..record.view },
+                    ..record
+                }),
                 None => return Err(Error::UnknownFormat(format)),
             };
         decoded.map_err(Error::DamagedRecord)

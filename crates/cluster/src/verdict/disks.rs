@@ -254,9 +254,15 @@ impl Review<'_> {
         self.evidence.present(id).unwrap_or_default()
     }
 
+    /// A smaller device has been put in its place. Extents of any file may lie beyond the end of that.
+    fn has_shrunk(&self, id: DiskId, disk: &Disk) -> bool {
+        self.shown(id).capacity < disk.capacity
+    }
+
     fn returned(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
         if self.shown(id).stalled_for >= self.settings.suspicion
             || self.evidence.sighting(id).straggles
+            || self.has_shrunk(id, disk)
         {
             return None;
         }
@@ -285,9 +291,10 @@ impl Review<'_> {
         }
         if condition == Condition::RolledBack {
             // Without a sound mirror it is left untouched: its right contents may yet be put back.
-            return self
-                .has_sound_mirrors(id)
-                .then_some((DiskState::Resyncing, DiskEvent::RolledBack));
+            return self.has_sound_mirrors(id).then_some(match self.has_shrunk(id, disk) {
+                true => (DiskState::Offline, DiskEvent::Failed),
+                false => (DiskState::Resyncing, DiskEvent::RolledBack),
+            });
         }
         if self.shown(id).device_failed && self.has_unchanged_mirrors(id) && self.is_mirrored(id) {
             // Taken back at once, it would fail that fence too, and so on without end.

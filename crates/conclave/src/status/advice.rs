@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 use conclave_cluster::{DiskWait, Need, Slowness};
 use conclave_instance::config::ByteSize;
 use conclave_instance::monitor::Progress;
-use conclave_instance::status::{DiskState, DiskStatus, InstanceState, InstanceStatus, Status};
+use conclave_instance::status::{
+    DiskState, DiskStatus, InstanceState, InstanceStatus, Logs, Status,
+};
 use conclave_stream::{Kind, Time};
 use conclave_types::DiskId;
 
@@ -52,6 +54,7 @@ pub fn headline(status: &Status, now: SystemTime) -> String {
     let disks_in = |state| status.disks.iter().filter(|disk| disk.state == state).count();
     let online = disks_in(DiskState::Online);
     let unknown = count_in(status, InstanceState::Unknown) + disks_in(DiskState::Unknown);
+    let has_logs = |logs| status.disks.iter().any(|disk| disk.logs == Some(logs));
     let health = match status.serving {
         Some(false) => "Not serving",
         _ if status.stalled => "Stalled",
@@ -60,7 +63,8 @@ pub fn headline(status: &Status, now: SystemTime) -> String {
         None => "Not known",
         _ if serving + online + unknown < instances + disks => "Degraded",
         _ if status.instances.iter().any(|it| it.slow.is_some()) => "Degraded",
-        _ if unknown > 0 => "Not known",
+        _ if has_logs(Logs::Suspended) => "Degraded",
+        _ if unknown > 0 || has_logs(Logs::Unknown) => "Not known",
         _ if has_a_reader_stopped(status, now) => "Needs attention",
         _ if lasting_troubles(status).is_empty() => "All is well",
         _ => "Needs attention",
@@ -347,8 +351,20 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
             "does not answer ({why}). If it is down: {}. If it is broken: `conclave disks replace {id} --with ID`.",
             how_to_start(status, "disk", id.0, &disk.address.host)
         ),
+        _ if let Some(needed) = disk.needed_bytes => format!(
+            "is kept out, since its device has room for {:#}, and the last one had {:#}. Start it on one as \
+             large, or run `conclave disks replace {id} --with ID`.",
+            ByteSize(disk.capacity_bytes),
+            ByteSize(needed)
+        ),
         _ if disk.stalled_ms > Some(STUCK_DEVICE_MS) => {
             format!("has a device that has finished nothing for {:.0} s.", disk.stalled_ms? / 1000.0)
+        }
+        _ if disk.logs == Some(Logs::Refilling) && disk.resync.is_none() => {
+            "is catching up on the logs. Do not stop or swap another vote disk meanwhile.".into()
+        }
+        _ if disk.logs == Some(Logs::Suspended) => {
+            "is slow, and takes no logs for now. Look at its device and its link.".into()
         }
         (None, DiskState::Resyncing) => "is catching up with its mirrors. Do not stop those meanwhile.".into(),
         (None, DiskState::Offline) if count_in(status, InstanceState::Serving) > 0 => {

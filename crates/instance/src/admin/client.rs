@@ -215,6 +215,11 @@ impl Session {
         self.look(Request::List).await
     }
 
+    pub async fn has_ring(&mut self, node: NodeId) -> Result<bool, Error> {
+        let files = self.list().await?;
+        Ok(files.iter().any(|file| conclave_pages::ring_of_file(&file.name) == Some(node)))
+    }
+
     pub async fn create(&mut self, name: String, size: u64, copies: u8) -> Result<(), Error> {
         self.call(Request::Create { name, size, copies }, FILE_PATIENCE).await
     }

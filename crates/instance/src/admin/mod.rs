@@ -93,7 +93,7 @@ pub(crate) struct Report {
     pub draining: bool,
     pub catalog_error: Option<String>,
     pub activity: Option<Activity>,
-    /// Only the control node gives this.
+    /// Only the control node gives this. A vote disk has a resync in it until its logs are whole.
     pub storage: Option<conclave_storage::Status>,
     /// Likewise.
     pub scrub: Option<Scrub>,

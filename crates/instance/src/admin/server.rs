@@ -167,7 +167,12 @@ impl Service {
                 let serving =
                     membership.in_contact() && !draining && catalog != CatalogState::Loading;
                 let scrub = scrubber.report();
-                let (member, epoch) = (Some(me), Some(membership.view().epoch));
+                let view = membership.view_with_whole_logs();
+                let usage = storage.iter_mut().flat_map(|it| &mut it.disks);
+                for disk in usage.filter(|it| view.refilling_vote_slots().any(|id| id == it.disk)) {
+                    disk.resync.get_or_insert_default();
+                }
+                let (member, epoch) = (Some(me), Some(view.epoch));
                 let progress = Some(self.vitals.progress());
                 let disk_waits = membership.disk_waits();
                 Report {

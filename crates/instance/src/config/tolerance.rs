@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use conclave_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use super::DiskConfig;
@@ -10,7 +11,6 @@ use super::DiskConfig;
 /// With a vote in each of so many, no cold start waits for one of them.
 const GROUPS_ADVISED: usize = 5;
 
-/// It holds while every disk is online.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tolerance {
     pub failure_groups: usize,
@@ -24,10 +24,32 @@ pub struct Tolerance {
     pub spare_hosts: usize,
     /// Whether a start after a stop of everything may wait for a single group that is missing.
     pub cold_start_may_wait: bool,
+    /// Whether it can lose less than its layout could, since some disks are away, slow or catching up.
+    #[serde(default)]
+    pub is_reduced: bool,
 }
 
 impl Tolerance {
+    /// It holds while every disk is online, and has caught up.
     pub fn of(disks: &[DiskConfig]) -> Self {
+        Self::counting(disks, &|_| true, true)
+    }
+
+    /// Of the votes, only those count whose disks have `whole_logs`.
+    pub(crate) fn now(
+        disks: &[DiskConfig],
+        whole_logs: impl Fn(DiskId) -> bool,
+        is_all_mirrored: bool,
+    ) -> Self {
+        let now = Self::counting(disks, &whole_logs, is_all_mirrored);
+        Self { is_reduced: now != Self::of(disks), ..now }
+    }
+
+    fn counting(
+        disks: &[DiskConfig],
+        whole_logs: &impl Fn(DiskId) -> bool,
+        is_all_mirrored: bool,
+    ) -> Self {
         let groups = sorted_by(disks, |disk| disk.failure_group);
         let hosts = sorted_by(disks, |disk| &disk.address.host);
         let may_hold_a_pair = |host: &Vec<&DiskConfig>| {
@@ -38,16 +60,19 @@ impl Tolerance {
         Self {
             failure_groups: groups.len(),
             hosts: hosts.len(),
-            spare_groups: spare_for_votes(&groups).min(1),
-            spare_vote_groups: spare_for_votes(&groups),
-            spare_hosts: spare_for_votes(&hosts).min((!hosts.iter().any(may_hold_a_pair)).into()),
+            spare_groups: spare_for_votes(&groups, whole_logs).min(is_all_mirrored.into()),
+            spare_vote_groups: spare_for_votes(&groups, whole_logs),
+            spare_hosts: spare_for_votes(&hosts, whole_logs)
+                .min((is_all_mirrored && !hosts.iter().any(may_hold_a_pair)).into()),
             cold_start_may_wait: voting_groups.count() < GROUPS_ADVISED,
+            is_reduced: false,
         }
     }
 
     /// Present if the layout looks as if it could lose a machine, and cannot. One machine deceives nobody.
     pub fn warning(&self) -> Option<String> {
         let (kind, count) = match self {
+            Self { is_reduced: true, .. } => return None,
             Self { hosts: 2.., spare_hosts: 0, .. } => ("hosts", self.hosts),
             Self { spare_groups: 0, .. } => ("failure groups", self.failure_groups),
             _ => return None,
@@ -70,18 +95,25 @@ fn sorted_by<'a, K: Ord>(
     sets.into_values().collect()
 }
 
-/// How many of the `sets`, be they those with the most votes, leave a majority if they are lost.
-fn spare_for_votes(sets: &[Vec<&DiskConfig>]) -> usize {
-    let mut votes = Vec::from_iter(sets.iter().map(|set| set.iter().filter(|it| it.vote).count()));
+/// How many of the `sets`, be they those with the most votes, leave a majority with `whole_logs` if they are lost.
+fn spare_for_votes(sets: &[Vec<&DiskConfig>], whole_logs: &impl Fn(DiskId) -> bool) -> usize {
+    let all = sets.iter().flatten().filter(|it| it.vote).count();
+    let whole =
+        |set: &Vec<&DiskConfig>| set.iter().filter(|it| it.vote && whole_logs(it.id)).count();
+    let mut votes = Vec::from_iter(sets.iter().map(whole));
     votes.sort_unstable_by(|a, b| b.cmp(a));
-    let lost = |count: usize| votes[..count].iter().sum::<usize>();
-    (1..=votes.len()).take_while(|&count| 2 * lost(count) < lost(votes.len())).count()
+    let left = |count: usize| votes[count..].iter().sum::<usize>();
+    (1..=votes.len()).take_while(|&count| 2 * left(count) > all).count()
 }
 
 impl fmt::Display for Tolerance {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let groups = self.failure_groups;
         match self.spare_groups {
+            0 if self.is_reduced => write!(
+                formatter,
+                "Until its disks have caught up, the cluster may not survive the loss of one of its {groups} failure groups."
+            )?,
             0 => write!(
                 formatter,
                 "This layout may not survive the loss of one of its {groups} failure groups."
@@ -143,6 +175,19 @@ mod tests {
             );
             assert_eq!((it.cold_start_may_wait, it.warning().is_some()), (may_wait, is_warned));
         }
+    }
+
+    #[test]
+    fn only_votes_with_whole_logs_count() {
+        let disks = plan(10, "abcde", "");
+        let voters = Vec::from_iter(disks.iter().filter(|it| it.vote).map(|it| it.id));
+        for (lacking, spare) in [(0, (1, 2)), (1, (1, 1)), (2, (0, 0)), (5, (0, 0))] {
+            let it = Tolerance::now(&disks, |disk| !voters[..lacking].contains(&disk), true);
+            assert_eq!((it.spare_groups, it.spare_vote_groups), spare);
+            assert_eq!(it.to_string().contains("can lose two"), lacking == 0);
+            assert_eq!(it.warning(), None);
+        }
+        assert_eq!(Tolerance::now(&disks, |_| true, false).spare_groups, 0);
     }
 
     #[test]

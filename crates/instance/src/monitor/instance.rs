@@ -56,7 +56,7 @@ impl Subject for Vitals {
         let scrubbed = stack.scrubber.report().filter(|_| stack.membership.in_contact());
         scrubbed.inspect(|state| scrub(&mut page, state));
         if view.control == stack.membership.me() && stack.membership.in_contact() {
-            cluster(&mut page, &view);
+            cluster(&mut page, &stack.membership.view_with_whole_logs());
             standbys(&mut page, &stack, stack.pages.clock().day().now().into());
             last_eviction(&mut page, &stack.membership.history());
 
@@ -178,11 +178,12 @@ fn flush_policy(page: &mut Exposition, Stack { compactor, database, .. }: &Stack
 #[rustfmt::skip]
 fn cluster(page: &mut Exposition, view: &View) {
     let states = view.disks.iter().flat_map(|(id, disk)| {
+        let now = if view.refilling_vote_slots().any(|it| it == *id) { DiskState::Resyncing } else { disk.state };
         [DiskState::Online, DiskState::Resyncing, DiskState::Offline].map(|state| {
-            (format!("{},{}", label("disk", id), label("state", lowercase(state))), u8::from(disk.state == state))
+            (format!("{},{}", label("disk", id), label("state", lowercase(state))), u8::from(now == state))
         })
     });
-    let present = view.group().filter(|(_, disk)| disk.vote).count() as i64;
+    let present = view.vote_disks().filter(|&disk| view.has_whole_logs(disk)).count() as i64;
     let needed = view.vote_disks().count() as i64 / 2 + 1;
     page.one("conclave_cluster_members", "Instances that are members.", view.members.len());
     page.one("conclave_cluster_spare_votes", "How many more vote disks may be lost.", present - needed);

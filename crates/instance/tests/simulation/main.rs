@@ -53,6 +53,7 @@ mod migrations;
 mod minorities;
 mod office;
 mod one_bad_disk;
+mod operator;
 mod outcomes;
 mod outlasting;
 mod paths;

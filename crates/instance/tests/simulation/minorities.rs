@@ -3,12 +3,15 @@
 use conclave_cluster::{Change, Error, Minority, Published, Role, RoleChange, Unopenable};
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
+use conclave_instance::{Settings, Stack};
 use conclave_runtime::Bug;
 use conclave_simulator::{NetworkPath, Probe, Process, World, catch_bug, simulate};
 use conclave_types::{DiskId, NodeId};
 
 use crate::archive_rules::{Reader, run};
 use crate::drains::{Clients, ask, connect, increment, start_as};
+use crate::files::inside;
+use crate::operator::blank;
 use crate::run::{PATIENCE, SECOND};
 use crate::sites::{site, stretched};
 
@@ -214,6 +217,99 @@ async fn stop_the_instances_and_open_site_2(cluster: &SimulatedCluster) {
     world.sleep(3 * SECOND).await;
     cluster.node(2).revive();
     assert_eq!(sum(cluster).await, 0);
+}
+
+async fn checkpoint(cluster: &SimulatedCluster) {
+    let checkpoint = |stack: Stack| async move { stack.pages.checkpoint().await };
+    inside(cluster.stack(1).unwrap(), checkpoint).await.unwrap().unwrap();
+}
+
+/// The lost disks have the marks and the logs of what was given up, and only their headers are wiped.
+async fn take_back_disks_that_only_look_blank(
+    world: World,
+    return_before_the_instance: bool,
+) -> SimulatedCluster {
+    world.heal();
+    let no_runs = |it: &mut Settings| it.compaction = conclave_compaction::Settings::off();
+    let cluster = start_as(&world, stretched(2, 6), no_runs).await;
+    // Its last pages share no block of marks with any that the opened site writes.
+    run(&cluster, 1, "CREATE TABLE wide (id int PRIMARY KEY, n int, filler text)").await;
+    for first in (0..4000).step_by(200) {
+        let rows =
+            format!("SELECT i, 0, repeat('x', 700) FROM generate_series({first}, {first} + 199) i");
+        run(&cluster, 1, &format!("INSERT INTO wide {rows}")).await;
+    }
+    checkpoint(&cluster).await;
+    run(&cluster, 1, "UPDATE counts SET filler = '' WHERE id = 1").await;
+    commit_without_site_2(&cluster).await;
+    run(&cluster, 1, "UPDATE wide SET n = 1 WHERE id % 100 = 0").await;
+    if !return_before_the_instance {
+        checkpoint(&cluster).await;
+    }
+    cluster.node(1).kill();
+    leave_only_the_disks_of_site_2(&cluster).await;
+    world.repair_network();
+    open(&cluster).await.unwrap();
+    if !return_before_the_instance {
+        cluster.node(2).revive();
+        assert_eq!(sum(&cluster).await, 0);
+    }
+    for disk in [1, 3, 5, 7] {
+        blank(&cluster, disk, true);
+        cluster.disk(disk).revive();
+    }
+    world.sleep(SECOND).await;
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    for _ in 0..2 {
+        assert_eq!(sum(&cluster).await, 0, "what was given up has come back");
+        world.sleep(15 * SECOND).await;
+        cluster.nodes().iter().for_each(|node| drop(node.restart()));
+        world.sleep(SECOND).await;
+    }
+    assert_eq!(sum(&cluster).await, 0, "what was given up has come back");
+    cluster
+}
+
+async fn assert_every_page_is_read(cluster: &SimulatedCluster) {
+    cluster.nodes().iter().for_each(|node| drop(node.restart()));
+    cluster.world.sleep(SECOND).await;
+    sum(cluster).await;
+    let reply = ask(&mut connect(cluster, 2).await.unwrap(), "SELECT sum(n) FROM wide").await;
+    assert!(reply.error.is_none(), "a mark that was given up counts: {:?}", reply.error);
+    assert_eq!(reply.results, [[[0]]]);
+}
+
+#[test]
+fn no_log_counts_on_a_disk_whose_header_was_wiped() {
+    let scene = |world| async move {
+        assert_every_page_is_read(&take_back_disks_that_only_look_blank(world, true).await).await;
+    };
+    simulate(0..3, scene);
+    let failure = catch_bug(Bug("BlankDiskKeepsItsVoteFiles"), 0..3, scene);
+    assert!(failure.contains("has come back"), "{failure}");
+}
+
+#[test]
+fn no_mark_counts_on_a_disk_whose_header_was_wiped() {
+    let scene = |world: World| async move {
+        assert_every_page_is_read(&take_back_disks_that_only_look_blank(world, false).await).await;
+    };
+    simulate(0..2, scene);
+    let failure = catch_bug(Bug("BlankDiskKeepsItsVoteFiles"), 0..2, scene);
+    assert!(failure.contains("a mark that was given up counts"), "{failure}");
+}
+
+/// They say just what the marks of pages that have lost a write on every copy would.
+#[test]
+#[should_panic(expected = "a mark that was given up counts")]
+fn known_issue_marks_that_an_earlier_release_has_taken_back_count_no_more() {
+    simulate(0..1, |world| async move {
+        let release_0_6 = Bug("BlankDiskKeepsItsVoteFiles");
+        world.plant(release_0_6);
+        let cluster = take_back_disks_that_only_look_blank(world.clone(), false).await;
+        world.uproot(release_0_6);
+        assert_every_page_is_read(&cluster).await;
+    });
 }
 
 /// Its client might go on from a position of the other history, and so pass over commits of this one.

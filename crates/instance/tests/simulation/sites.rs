@@ -9,7 +9,7 @@ use conclave_instance::admin::Session;
 use conclave_instance::config::Layout;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::WarmSparePolicy;
-use conclave_runtime::Bug;
+use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{LinkQuality, Process, World, catch_bug, simulate};
 use conclave_storage::{Options, Purpose, Reshape};
 use conclave_types::{DiskId, NodeId};
@@ -117,6 +117,39 @@ async fn assert_commits_stay_near(cluster: &SimulatedCluster, instance: u16) {
     }
     times.sort();
     assert!(times[10] < 25 * MILLISECOND, "commits wait for the far site: {times:?}");
+}
+
+/// It returns while the logs are checked for the move of one of its votes.
+async fn bring_a_site_back_during_a_move(world: World) {
+    world.heal();
+    let cluster = start_as(&world, stretched(2, 6), |_| {}).await;
+    heal(&cluster);
+    lose(&cluster, 1, Loss::CutOff);
+    world.sleep(3 * SECOND).await;
+    let (gate, stack) = (Watched::new(false), cluster.stack(2).unwrap());
+    let held = gate.clone();
+    stack.group.before_a_vote_slot_moves(move || {
+        let held = held.clone();
+        Box::pin(async move { _ = held.wait_until(|is_open| *is_open).await })
+    });
+    world.until(PATIENCE, || world.probe_count("storage: step seat filled") > 0).await;
+    heal(&cluster);
+    await_that_any_site_can_be_lost(&cluster).await;
+    gate.set(true);
+    world.sleep(5 * SECOND).await;
+    assert_eq!(
+        world.probe_count("storage: step seat moved"),
+        0,
+        "a vote has left a site that is back"
+    );
+}
+
+#[test]
+fn no_vote_leaves_a_site_that_is_back() {
+    simulate(0..2, bring_a_site_back_during_a_move);
+    let failure =
+        catch_bug(Bug("VoteLeavesADiskThatIsBack"), 0..1, bring_a_site_back_during_a_move);
+    assert!(failure.contains("a vote has left"), "{failure}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use conclave_cluster::{MissingDisks, Published};
 use conclave_instance::admin::Session;
+use conclave_instance::status::DiskState;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Process, World, catch_bug, simulate};
@@ -198,6 +199,28 @@ fn beside_a_blank_one_it_does_so_only_on_the_operators_word() {
         assert_eq!(doubted, []);
         assert!(cluster.stack(1).is_some(), "the flags bring no service");
         assert_the_commit_is_there(&cluster).await;
+    });
+}
+
+#[test]
+fn a_smaller_device_is_kept_out_until_one_as_large_takes_its_place() {
+    simulate(0..4, |world| async move {
+        let cluster = start_on(&world, (1, 6), |_| {}).await;
+        let mut disk = cluster.deployment.config.disks[0].clone();
+        for is_smaller in [true, false] {
+            cluster.disk(1).kill();
+            cluster.drive(1).discard();
+            world.sleep(world.seed() as u32 % 2 * SECOND).await;
+            disk.size.0 = if is_smaller { disk.size.0 / 2 } else { disk.size.0 * 2 };
+            cluster.add_disk_server(&disk);
+            world.sleep(8 * SECOND).await;
+            let status = cluster.status().await;
+            let (state, needed_bytes) = (status.disks[0].state, status.disks[0].needed_bytes);
+            assert_eq!(state, if is_smaller { DiskState::Offline } else { DiskState::Online });
+            assert_eq!(needed_bytes.is_some(), is_smaller);
+            let mut client = connect(&cluster, 1).await.unwrap();
+            assert_eq!(code(&ask(&mut client, &increment(1)).await), None);
+        }
     });
 }
 

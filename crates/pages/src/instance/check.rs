@@ -226,6 +226,17 @@ impl Pages {
         Ok(flaws)
     }
 
+    /// Takes a checkpoint whenever the log needs a block that a vote disk cannot be given.
+    pub(super) async fn outlive_gaps_in_the_log(self) -> Result<(), Error> {
+        loop {
+            self.0.redo.wait_for_gaps().await?;
+            tracing::warn!("a vote disk cannot be given all of the log, so a checkpoint begins");
+            self.checkpoint().await?;
+            // The gap may be in the log of an earlier life, which is retired a moment later.
+            self.0.context.runtime.sleep(std::time::Duration::from_secs(1)).await;
+        }
+    }
+
     /// Compares and checksums every copy of every page. With `repair`, a flawed page is rewritten
     /// from a cache or from its best copy.
     pub async fn check(&self, repair: bool) -> Result<CheckReport, Error> {

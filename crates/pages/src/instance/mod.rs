@@ -181,6 +181,7 @@ impl Pages {
                 pages.advise_resyncs();
                 pages.name_if_nameless();
                 instance.context.spawn(pages.clone().write_back_offloaded());
+                instance.context.spawn(pages.clone().outlive_gaps_in_the_log());
                 Ok(pages)
             }
         }

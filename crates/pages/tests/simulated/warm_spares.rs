@@ -129,7 +129,10 @@ async fn a_cut_overtakes_the_copies_of_a_second_primary(world: World) {
     rig.cluster.whole().await;
     rig.on(1, |pages, _| async move { pages.checkpoint().await.unwrap() }).await;
     rehearse(&rig).await;
-    overtake_the_copies(rig, 2).await;
+    // The new life's admission may have begun that recovery again.
+    let earlier = world.probe_count("pages: a standby recovered its primary");
+    assert!((1..=2).contains(&earlier));
+    overtake_the_copies(rig, earlier + 1).await;
 }
 
 #[test]

@@ -525,6 +525,9 @@ fn misread_zeros_beside_a_mirror_that_drops_a_write_and_pauses_are_an_error() {
             good.block() == bad.old,
             "the resync has spared it, so the fault model can be wider"
         );
+        // The disk that was paused may be put out as soon as its mirror is online.
+        world.sleep(SECOND).await;
+        world.within(PATIENCE, rig.cluster.whole()).await;
         assert_refused(&rig, Error::Corrupt(PAGE)).await;
     });
 }

@@ -11,6 +11,7 @@ mod scene;
 mod slow;
 mod space;
 mod threads;
+mod whole;
 
 use std::time::Duration;
 

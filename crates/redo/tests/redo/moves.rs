@@ -7,7 +7,7 @@ use conclave_simulator::{NetworkPath, Outcome, Probe, World, catch_bug, simulate
 use conclave_storage::{NewDisk, Reshape};
 use conclave_types::DiskId;
 
-use crate::scene::{GARBAGE, Scene};
+use crate::scene::{CUT_MARK, GARBAGE, REACH, Scene, ZEROS};
 use crate::{SECOND, commit, ring_of, start_as};
 
 /// The vote slot of disk 11 is then blank, and no block of the log knows of it.
@@ -120,14 +120,16 @@ fn a_writer_may_die_as_one_of_three_vote_slots_moves_and_another_is_away() {
 }
 
 /// The first life dies as the vote slot moves, and the next as its log opens, so neither has written its cut mark there.
-/// Another vote slot then leaves and returns.
+/// That log is opened as by release 0.6, with a filler alone, which the new disk drops. Another vote slot then leaves and returns.
 async fn end_two_lives_beside_an_untouched_vote_slot(world: World) {
     // With more failure groups, the three vote slots would become five.
-    let scene = Scene::with(&world, 3, 3, 1 << 20).await;
+    let mut scene = Scene::with(&world, 3, 3, 1 << 20).await;
     kill_the_writer_at_the_move(&scene);
     scene.order_move(1 + world.seed() as u16 % 2, 11).await;
     world.until(PATIENCE, || !scene.cluster.node(2).is_alive()).await;
     scene.kill_writer().await;
+    scene.look_up_ring().await;
+    let images = Vec::from_iter(scene.disks().into_iter().map(|disk| (disk, scene.image(disk))));
     let mut victims = Some([scene.cluster.node(2), scene.cluster.disk(3)]);
     world.observe(move |_, Probe(name)| {
         let victims = victims.take_if(|_| *name == "redo: a log has been opened");
@@ -137,6 +139,10 @@ async fn end_two_lives_beside_an_untouched_vote_slot(world: World) {
     world.until(PATIENCE, || !scene.cluster.disk(3).is_alive()).await;
     scene.stop(&[3]).await;
     scene.kill_writer().await;
+    for (disk, image) in images {
+        CUT_MARK.chain([REACH]).for_each(|block| scene.poke(disk, block, &image[block as usize]));
+    }
+    scene.poke(11, scene.after(scene.last_block()), &ZEROS);
     scene.bring_back(&[3]).await;
     assert_eq!(scene.vote_slots().await.len(), 3);
     scene.expect(Outcome::Whole).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Change, DiskState, ProposeError, Stamp, View};
 use conclave_disk::Priority;
-use conclave_runtime::Task;
+use conclave_runtime::{Bug, Task};
 use conclave_types::{DiskId, Epoch};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,10 +23,12 @@ use crate::metadata::catalog::Catalog;
 use crate::mirror::{Blocks, Changes, Chunks};
 use crate::node::Node;
 use crate::protocol::MemberRequest;
-use crate::{Error, File, Placement, ResyncProgress};
+use crate::{Error, File, Location, Placement, ResyncProgress};
 
 /// The most extents that one watch covers, and that are asked about at once whether they are holes.
 const WINDOW_EXTENTS: usize = 64;
+
+const ZEROINGS_AT_ONCE: usize = 8;
 
 /// Some chunks of one extent, which the disk may have wrong.
 #[derive(Clone)]
@@ -122,6 +124,11 @@ impl Resync<'_> {
         if changes.mirrored_since.is_some() {
             node.runtime.probe("storage: mirrors told where a dead member had written");
         }
+        if self.view()?.may_hold_foreign_vote_files(self.disk)
+            && !node.runtime.planted(Bug("BlankDiskKeepsItsVoteFiles"))
+        {
+            self.zero_vote_files().await?;
+        }
         if !self.view()?.has_online_vote_slot(self.disk) {
             self.catch_up_as_a_vote_slot(&changes).await?;
             if self.view()?.disks[&self.disk].vote {
@@ -152,6 +159,42 @@ impl Resync<'_> {
             Err(ProposeError::Evicted(_)) => Err(Stop::Evicted),
             Err(ProposeError::Refused(_)) => Err(Stop::Interrupted),
         }
+    }
+
+    /// Makes a disk that has come back blank as blank as it says, in the metadata and in every file of the vote disks.
+    /// Their readers take the newest of any copy. A write that this undoes is copied afterwards, like all the rest.
+    async fn zero_vote_files(&self) -> Result<(), Stop> {
+        let Control { node, changing, log, .. } = self.control;
+        // Extents that were zeroed without the disk are in the catalog once this lock is free.
+        drop(changing.lock().await);
+        let mut maps = self.control.list();
+        maps.retain(|map| map.options.placement == Placement::VoteDisks);
+        for map in maps {
+            let file = &File::from_id(node, map.id).await?;
+            let zero = |(index, extent)| async move {
+                // This keeps the extent from going to another file.
+                let Some(access) = file.access().await else { return Ok(()) };
+                match (Patch { index, extent, chunks: 0 }).mirrors(self.disk, &access.map) {
+                    Some(_) => self.zero(extent).await,
+                    None => Ok(()),
+                }
+            };
+            let extents = stream::iter(Vec::from_iter(map.extents.on_disk(self.disk)));
+            // All of them end, even if one fails: a late one could land on what the next attempt has copied.
+            let outcomes: Vec<_> = extents.map(zero).buffered(ZEROINGS_AT_ONCE).collect().await;
+            outcomes.into_iter().collect::<Result<(), Stop>>()?;
+        }
+        let log = log.lock().await;
+        for (_, extent) in Vec::from_iter(log.halves.extents.on_disk(self.disk)) {
+            self.zero(extent).await?;
+        }
+        Ok(())
+    }
+
+    async fn zero(&self, extent: u32) -> Result<(), Stop> {
+        self.view()?;
+        let copy = Location { disk: self.disk, extent };
+        self.control.node.disks.zero_copy(copy).await?.then_some(()).ok_or(Stop::Interrupted)
     }
 
     /// Copies the metadata and the other files of the vote disks, if the disk has any. They come first, and are small

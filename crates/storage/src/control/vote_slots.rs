@@ -95,7 +95,14 @@ impl Control {
         node.stamps.raise().await?;
         node.runtime.probe("storage: step seat filled");
         self.require_whole_logs(view).await?;
-        if let Some(disk) = witness_to_await(&*node.disks.catch_up().await?, &votes) {
+        let now = node.disks.catch_up().await?;
+        // All that may have taken minutes, and `status` may have counted a vote that has come back.
+        if voting.difference(&votes).any(|&disk| has_come_back(disk, view, &now))
+            && !node.runtime.planted(Bug("VoteLeavesADiskThatIsBack"))
+        {
+            return Ok(true);
+        }
+        if let Some(disk) = witness_to_await(&now, &votes) {
             return Err(Obstacle::Away(disk).into());
         }
         node.runtime.probe("storage: a seat is about to move");
@@ -173,6 +180,15 @@ impl Control {
         self.finish_move(file.id).await?;
         Ok(true)
     }
+}
+
+/// Whether `disk`, or another of its zone, was offline `then` and is no longer.
+fn has_come_back(disk: DiskId, then: &View, now: &View) -> bool {
+    let is_near = |other| {
+        other == disk || !then.zones.is_empty() && then.zone_of(other) == then.zone_of(disk)
+    };
+    let was_offline = |other| then.disks.get(&other).is_some_and(|it| !it.in_group());
+    now.group().any(|(other, _)| was_offline(other) && is_near(other))
 }
 
 /// A vote slot that is away, and without which a log could not be ended whose writer dies as the vote slots become `votes`.

@@ -429,6 +429,19 @@ impl Disks {
         Ok(written.ok().map(|()| sources))
     }
 
+    /// Zeroes one copy of an extent, unless it was never written. Returns whether it could, as [`Disks::copy_to`] does.
+    pub async fn zero_copy(&self, copy: Location) -> Result<bool, Error> {
+        let routes = self.routes()?;
+        let Some(client) = routes.client(copy.disk) else { return Ok(false) };
+        let (offset, length) = (self.offset(copy, 0), self.grain.extent_size);
+        if client.holds_data(offset, length, Priority::Background).await == Ok(false) {
+            return Ok(true);
+        }
+        let put = Put { disk: copy.disk, offset, payload: Payload::Zeros(length) };
+        let written = put.send(client, Durability::Durable, Priority::Background).await;
+        Ok(written.inspect_err(|error| self.report_failed_write(&routes, client, error)).is_ok())
+    }
+
     /// Makes durable all that `disk` has shown. Returns whether it could, as [`Disks::copy_to`] does.
     pub async fn flush(&self, disk: DiskId) -> Result<bool, Error> {
         let routes = self.routes()?;

@@ -141,6 +141,7 @@ impl Disks {
         let (routes, copy) = (self.routes()?, span.mirrors.iter().find(|copy| copy.disk == disk));
         if let Some((client, copy)) = routes.client(disk).zip(copy)
             && routes.view.level >= Level::V0_6
+            && !routes.view.may_hold_foreign_vote_files(disk)
         {
             self.count_ios(1);
             let offset = self.offset(*copy, span.bytes.start);
@@ -151,7 +152,7 @@ impl Disks {
         Ok(self.read_vote_slot(disk, span, priority).await?.map(|it| heads_of(&it)))
     }
 
-    /// `None` if the disk is offline, has no copy, or can read nothing at all.
+    /// `None` if the disk is offline, has no copy, or can read nothing at all. One that has come back blank reads as zeros.
     async fn read_from(
         &self,
         routes: &Routes,
@@ -161,6 +162,11 @@ impl Disks {
     ) -> Result<Option<Bytes>, DiskError> {
         let copy = span.mirrors.iter().find(|copy| copy.disk == disk);
         let (Some(client), Some(copy)) = (routes.client(disk), copy) else { return Ok(None) };
+        if routes.view.may_hold_foreign_vote_files(disk)
+            && !self.runtime.planted(Bug("BlankDiskKeepsItsVoteFiles"))
+        {
+            return Ok(Some(vec![0; span.len()].into()));
+        }
         let offset = self.offset(*copy, span.bytes.start);
         self.count_ios(1);
         let read = client.read(offset, span.len(), priority);

@@ -1,6 +1,7 @@
 //! Disks that die, pause, or forget.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
@@ -12,13 +13,15 @@ use conclave_testbed::{NetworkPath, Process};
 use super::{LINGER, OUTAGE, sleep_up_to};
 use crate::Claim;
 use crate::draws::{chance, random_range};
-use crate::stage::{Stage, any, list_files};
+use crate::stage::{Stage, any, list_files, processes};
 
 /// What a disk holds when it comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Return {
     Intact,
     Blank,
+    /// Only its first MiB is zeroed, as the disk server's errors advise.
+    Wiped,
     Old,
 }
 
@@ -94,6 +97,10 @@ pub fn swap(stage: &Stage, disk: u16, returns: Return) {
     match returns {
         Return::Intact => {}
         Return::Blank => fs::remove_file(path).expect("a disk can be removed"),
+        Return::Wiped => {
+            let device = fs::File::options().write(true).open(path);
+            device.and_then(|mut it| it.write_all(&vec![0; 1 << 20])).expect("a disk can be wiped");
+        }
         Return::Old => fs::rename(image_path(stage, disk), path).expect("a disk can be replaced"),
     }
 }
@@ -108,6 +115,38 @@ pub fn kill(stage: &mut Stage, disk: u16, returns: Return) {
         outlast(stage, disk);
     }
     stage.cluster.launch(Process::Disk(disk));
+    stage.repair();
+}
+
+/// Each step is taken as soon as `status` allows. The last is the loss that it says can be borne, with the hub, and a cold start.
+pub fn swap_all_that_vote(stage: &mut Stage) {
+    let (cluster, unused) = (stage.cluster, stage.instances().count() as u16 + 1);
+    let await_go_ahead = || {
+        cluster.await_status("a failure group can be lost", |it| {
+            it.tolerance.spare_groups > 0 && it.disks.iter().all(|it| it.state == DiskState::Online)
+        })
+    };
+    stage.strike(&Vec::from_iter(stage.instances()), None);
+    cluster.succeed(["instances", "add", &unused.to_string()]);
+    for voter in await_go_ahead().disks.into_iter().filter(|disk| disk.vote) {
+        cluster.kill(Process::Disk(voter.id.0));
+        swap(stage, voter.id.0, any(&[Return::Blank, Return::Wiped]));
+        cluster.launch(Process::Disk(voter.id.0));
+        await_go_ahead();
+    }
+    let (lost, hub) = (stage.any_disk(true), stage.hub());
+    cluster.kill(Process::Disk(lost));
+    swap(stage, lost, Return::Blank);
+    stage.await_payments(&Vec::from_iter(stage.instances()));
+    cluster.kill(Process::Instance(hub));
+    stage.await_payments(&[stage.any_but(&[hub])]);
+    let everything = [cluster.disks(), processes(&Vec::from_iter(stage.instances()))].concat();
+    cluster.kill_all(&Vec::from_iter(
+        everything.iter().copied().filter(|&it| cluster.pid(it).is_some()),
+    ));
+    everything.into_iter().for_each(|process| cluster.launch(process));
+    stage.await_payments(&Vec::from_iter(stage.instances()));
+    cluster.succeed(["instances", "remove", &unused.to_string()]);
     stage.repair();
 }
 

@@ -53,7 +53,7 @@ pub fn open_the_last(stage: &mut Stage) {
         }
     }
     cluster.kill_all(&servers);
-    lost_disks.iter().for_each(|&disk| swap(stage, disk, Return::Blank));
+    lost_disks.iter().for_each(|&disk| swap(stage, disk, Return::Wiped));
     stage.repair();
     lost.into_iter().for_each(|process| cluster.launch(process));
 }

@@ -200,6 +200,8 @@ pub enum Fault {
     PauseMirrors,
     KillAllDisks,
     BlankDisk,
+    /// Every vote disk is swapped as soon as `status` allows, beside an instance that never ran. One is then lost, and everything restarts
+    SwapVoteDisks,
     OldDisk,
     /// The three disks of one failure group die together with the hub, and return blank
     BlankFailureGroup,
@@ -522,6 +524,7 @@ impl Fault {
             Self::KillAllDisks => disks::kill_all(stage, vote_disk, Return::Intact),
             Self::OldDiskAmongRestarted => disks::kill_all(stage, vote_disk, Return::Old),
             Self::BlankDisk => disks::kill(stage, vote_disk, Return::Blank),
+            Self::SwapVoteDisks => disks::swap_all_that_vote(stage),
             Self::OldDisk => disks::kill(stage, vote_disk, Return::Old),
             Self::BlankFailureGroup => disks::lose_group(stage, hub),
             Self::OldFailureGroup => disks::roll_back_group(stage),
