@@ -5,6 +5,7 @@
 
 use conclave_plan::catalog::{Catalog, Object, is_temporary, schema_name};
 use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serializable};
+use conclave_runtime::Bug;
 use conclave_syntax::ast::unqualified;
 use conclave_value::{SqlError, SqlState};
 
@@ -100,7 +101,9 @@ impl Executor<'_> {
 
     /// The same for any answer that the name in `text` is missing.
     pub(crate) async fn doubt_catalog(&mut self, text: &str) -> Flow<()> {
-        if self.work.keeps_old_catalog() {
+        // That bug would otherwise be made good here.
+        let is_blind = || self.engine.runtime().planted(Bug("FirstQueryKeepsEarlyReads"));
+        if self.work.keeps_old_catalog() && !is_blind() {
             Box::pin(self.work.require_name_still_missing(self.engine, text)).await?;
         }
         // Once is enough for a step.
