@@ -10,4 +10,4 @@
 
 **Test.** `guards::a_sessions_temporary_objects_go_in_small_steps`.
 
-**Cost.** At most 1,600 objects go in a second. A column of a temporary type in a lasting table, which PostgreSQL allows, gets 0A000.
+**Cost.** At most about 600 objects go in a second. Each step restarts the listings of the catalog: with 14,000 tables on a saturated machine, one of `pg_class` got 57P03 after 9 s. So the sweeper rests for a second after every 32 steps. That rest has not been measured. A column of a temporary type in a lasting table, which PostgreSQL allows, gets 0A000.

@@ -24,6 +24,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const STEP_OBJECTS_MAX: usize = 32;
 const STEP_WEIGHT_MAX: usize = 1 << 20;
 const STEP_REST: Duration = Duration::from_millis(20);
+/// Each step restarts the listings of the catalog that are under way. So after this many there is a rest of [`INTERVAL`].
+const STEPS_IN_A_ROW_MAX: usize = 32;
 const OUTCOMES_INTERVAL: Duration = Duration::from_secs(60);
 /// Longer than a weekend.
 const OUTCOMES_KEPT: Duration = Duration::from_secs(3 * 24 * 3600);
@@ -93,8 +95,12 @@ async fn drop_schema(engine: &Engine, name: &str) {
     if step_length(&contents) == contents.len() && run(engine, drop_rest.clone()).await {
         return;
     }
-    let (mut left, mut is_empty) = (&contents[..], true);
+    let (mut left, mut is_empty, mut step_count) = (&contents[..], true, 0);
     while !left.is_empty() {
+        step_count += 1;
+        if step_count % STEPS_IN_A_ROW_MAX == 0 {
+            engine.runtime().sleep(INTERVAL).await;
+        }
         let step = left.split_off(..step_length(left)).expect("it is no longer than they");
         if !drop_objects(engine, step).await {
             for one in step.chunks(1) {
