@@ -77,6 +77,34 @@ async fn look_up_each_account(world: World) {
 }
 
 #[test]
+fn open_reports_that_have_looked_up_many_rows_take_no_room_from_writers() {
+    simulate(0..1, |world| async move {
+        let below = conclave_transaction::Settings {
+            transaction_memory_bytes: 1 << 20,
+            ..Default::default()
+        };
+        let cluster = start_with(&world, Settings::default(), below).await;
+        let mut writer = connect(&cluster, 1).await;
+        writer.run("CREATE TABLE notes (id int PRIMARY KEY, pad text)").await;
+        for first in (0..1500).step_by(100) {
+            writer.run(&fill("notes", "g, repeat('x', 900)", first, first + 99)).await;
+        }
+        let pad = "(SELECT length(pad) FROM notes WHERE id = k)";
+        let mut reports = Vec::new();
+        for _ in 0..4 {
+            let mut report = connect(&cluster, 1).await;
+            report.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await;
+            let total =
+                report.run(&format!("SELECT sum({pad}) FROM generate_series(0, 1499) k")).await;
+            assert_eq!(total, "1350000");
+            reports.push(report);
+        }
+        writer.run(&fill("notes", "-g, repeat('x', 900)", 1, 300)).await;
+    })
+    .assert_reached(&["snapshot: a window was fetched"]);
+}
+
+#[test]
 fn a_snapshots_lookups_share_their_round_trips() {
     simulate(0..6, look_up_each_account).assert_reached(&["snapshot: a window was fetched"]);
     for seed in 0..2 {
