@@ -11,3 +11,6 @@
 **Test.** upgrades `stored_texts`, with the answers of 0.5.0 and 0.6.0, and a cluster that has run both; compatibility `regular_expressions`.
 
 **Cost.** A new definition with such a pattern gets 0A000. A query does not use an index whose pattern comes from a column.
+
+**After the fix.** An independent test found that a pattern inside `CASE`, `coalesce` or `||` still changed its meaning, since only an argument that was a constant was examined. Now every text in the argument is, and all of them joined.
+It also found that no query uses an index whose pattern is computed. That stays, as a known issue: such an index may have entries of an earlier reading, and nothing records which release wrote it.

@@ -114,6 +114,16 @@ fn a_cluster_that_0_6_has_finalized_pays_again_and_misses_no_row() {
     let errors = ["2201B", "2201B", "0A000", "0A000"].map(|it| format!("ERROR:  {it}\n"));
     assert_eq!(run_script(&cluster, script), errors.concat());
 
+    for computed in [
+        "code ~* CASE id WHEN 1 THEN '[A-f]' ELSE 'x' END",
+        "code ~* ('[A-f]' || code)",
+        "code ~* (ARRAY['x', '[A-f]'])[id]",
+        r"regexp_replace(code, '[^\u0020-\uD7FF\uE000-\uFFFD]', '', code) = ''",
+    ] {
+        let script = format!("CREATE INDEX ON codes (id) WHERE {computed}");
+        assert_eq!(run_script(&cluster, &script), "ERROR:  0A000\n", "{computed}");
+    }
+
     let remedies = [
         ("view letters", "DROP VIEW letters"),
         ("index lettered", "DROP INDEX lettered; CREATE INDEX ON codes (id) WHERE code ~* '[A-z]'"),

@@ -65,6 +65,8 @@ impl Binder<'_> {
         let Some(forgiving) = function.reading_pattern(Reading::Forgiving) else {
             return Ok(function);
         };
+        let mut pieces = Vec::new();
+        patterns.list_texts(&mut pieces);
         let patterns = match &patterns.operation {
             Operation::Array => {
                 Vec::from_iter(patterns.operands.iter().map(Expression::as_constant))
@@ -79,7 +81,9 @@ impl Binder<'_> {
         if self.trace.is_some() && !known().all(|it| function.was_answered_by_0_5(it, &rest)) {
             self.note_novelty(|| "this regular expression".to_owned());
         }
-        if !known().any(|it| function.disputes(it, &rest)) {
+        // A pattern that is computed may be any one of its literals, or be put together from them.
+        let joined = patterns.contains(&None).then(|| pieces.concat());
+        if !pieces.into_iter().chain(joined.as_deref()).any(|it| function.disputes(it, &rest)) {
             return Ok(if patterns.contains(&None) { forgiving } else { function });
         }
         self.admit_former(Construct::DisputedPattern)?;
@@ -90,6 +94,15 @@ impl Binder<'_> {
 }
 
 impl Expression {
+    /// Adds the texts among its constants, from left to right.
+    fn list_texts<'e>(&'e self, texts: &mut Vec<&'e str>) {
+        if let Some(value) = self.as_constant() {
+            let values = value.items().unwrap_or(std::slice::from_ref(value));
+            texts.extend(values.iter().filter_map(Value::as_str));
+        }
+        self.operands.iter().for_each(|it| it.list_texts(texts));
+    }
+
     /// Whether it has a disputed pattern. An index on it may have entries from each release that has run.
     pub fn has_disputed_pattern(&self) -> bool {
         self.any(&|part| match part.operation {

@@ -42,13 +42,17 @@ impl Function {
             }
             (name, _) => name.ends_with('*'),
         };
-        let read = |reading| {
+        let may_heed_case = !may_ignore_case || rest.contains(&None);
+        let read = |reading, ignores_case| {
             let mut options = Options::of(reading);
-            options.ignores_case = may_ignore_case;
+            options.ignores_case = ignores_case;
             syntax::parse(pattern, options).ok().map(|it| it.tree.whole)
         };
-        let current = read(Reading::Current);
-        Reading::FORMER.into_iter().any(|it| read(it) != current)
+        let differs = |ignores_case| {
+            let current = read(Reading::Current, ignores_case);
+            Reading::FORMER.into_iter().any(|it| read(it, ignores_case) != current)
+        };
+        (may_ignore_case && differs(true)) || (may_heed_case && differs(false))
     }
 
     /// Whether release 0.5 could answer this call, at least for a text in ASCII. `rest` is as for [`Self::disputes`].
