@@ -1,8 +1,7 @@
 //! A command's hold on two clusters, and relaying the stream from one to the other.
 
 use std::convert::Infallible;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -131,10 +130,12 @@ pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> 
         let attempt = async {
             let is_reversed = look(&*pair.primary, &pair.settings).await?.role == Role::Standby;
             let pair = if is_reversed { pair.reversed() } else { pair.clone() };
-            // The first is only a look, which succeeds even if nothing can be carried.
-            let has_looked = AtomicBool::new(false);
+            // A look succeeds even if nothing can be carried, and so do slices that will be thrown away again.
+            let first = OnceLock::new();
             let note = |progress: &Progress| {
-                if has_looked.swap(true, Ordering::Relaxed) {
+                let place = (progress.applied, progress.through);
+                let is_look = first.set(place).is_ok();
+                if !is_look && (failing_since.is_none() || first.get() != Some(&place)) {
                     state.set(Ok((pair.standby.name(), progress.clone())));
                 }
                 false
