@@ -14,7 +14,8 @@ That takes level 7.
 
 **Test.** `wrong_clocks::a_restore_to_a_moment_at_which_a_machine_stood_still_is_right_or_refused`. The simulator has the fault as `Process::freeze_for`.
 
-**Still open.** The feed's order and `now()`, for the transactions between the pause's end and the first reading. A restore is also wrong if that member dies before the next tick.
+**Still open.** The feed's order and `now()`, for the transactions between the pause's end and the first reading. A restore is also wrong if that member dies before the next tick, as an independent test of the fix showed in 4 runs of 8.
+Refusing the moments before every death would mend that, but those are the moments that operators want most.
 `known_issue_unrelated_commits_keep_their_order_after_all_of_a_machines_clocks_stood_still` shows the first. No fix has been built. The one in sight has the vote disks put their time into the answer to each write of a log and each check of membership:
 
 - A reader whose check shows it to be behind would run again, with a new `now()`.

@@ -814,6 +814,16 @@ pub async fn commit_around_a_freeze(
 }
 
 async fn restore_to_a_moment_of_a_freeze(world: World) {
+    restore_after_a_freeze(world, |_| {}).await;
+}
+
+#[test]
+#[should_panic(expected = "not of that moment")]
+fn known_issue_a_restore_is_right_or_refused_if_a_machine_stood_still_and_died() {
+    simulate(0..6, |world| restore_after_a_freeze(world, Process::kill));
+}
+
+async fn restore_after_a_freeze(world: World, afterwards: fn(&Process)) {
     let cluster = &start(&world, 2, |it| {
         (it.routing.forwarding, it.stream.tick_period) = (false, 2 * SECOND);
     })
@@ -823,6 +833,7 @@ async fn restore_to_a_moment_of_a_freeze(world: World) {
     run(cluster, 2, "UPDATE later SET n = 0").await;
     run(cluster, 1, &increment(1)).await;
     let moment = commit_around_a_freeze(cluster, [&increment(1), "UPDATE later SET n = 1"]).await;
+    afterwards(&cluster.node(2));
     archive.catch_up().await;
     if Route::plan(&*archive.files, None, Goal::At(moment)).await.is_ok() {
         let both = format!("{SUM} UNION ALL TABLE later");

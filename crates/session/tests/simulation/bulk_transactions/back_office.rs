@@ -55,20 +55,21 @@ fn known_issue_a_table_lock_goes_to_its_longest_waiter() {
     simulate(0..4, |world| async move {
         let cluster = start(&world).await;
         let mut holder = connect(&cluster, 1).await;
-        holder.run("CREATE TABLE t (place serial, waiter int)").await;
+        holder.run("CREATE TABLE t (id int PRIMARY KEY)").await;
+        holder.run(&fill("t", "-g", 1, 100)).await;
         holder.run("BEGIN; LOCK t").await;
-        let wait = async |since: u64| {
-            let mut waiter = connect(&cluster, 1).await;
-            world.sleep(Duration::from_millis(since)).await;
-            waiter.run(&format!("LOCK t; INSERT INTO t (waiter) VALUES ({since})")).await
+        let wait = async |since: i32| {
+            let mut uploader = connect(&cluster, 1).await;
+            world.sleep(Duration::from_millis(since as u64)).await;
+            uploader.run(&fill("t", "g", since, since + 999)).await;
+            world.elapsed()
         };
         let release = async {
             world.sleep(Duration::from_secs(3)).await;
             holder.run("COMMIT").await
         };
-        tokio::join!(biased; wait(0), wait(2900), release);
-        let order = holder.run("SELECT waiter FROM t ORDER BY place").await;
-        assert_eq!(order, "0 2900", "a newcomer came first");
+        let (first, second, _) = tokio::join!(biased; wait(0), wait(2900), release);
+        assert!(first < second, "a newcomer came first");
     });
 }
 
@@ -111,6 +112,19 @@ fn known_issue_duplicates_are_found_by_a_hash() {
         let plan =
             clerk.run(&format!("EXPLAIN DELETE FROM lines a WHERE EXISTS ({earlier})")).await;
         assert!(plan.contains("Hash"), "it compares every pair: {plan}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it reads the whole table")]
+fn known_issue_an_index_with_a_computed_pattern_is_used() {
+    simulate(0..1, |world| async move {
+        let cluster = start(&world).await;
+        let (mut clerk, key) = (connect(&cluster, 1).await, "regexp_replace(code, noise, '')");
+        clerk.run("CREATE TABLE codes (id int PRIMARY KEY, code text, noise text)").await;
+        clerk.run(&format!("CREATE INDEX plain ON codes ({key})")).await;
+        let plan = clerk.run(&format!("EXPLAIN SELECT id FROM codes WHERE {key} = 'a7'")).await;
+        assert!(plan.contains("plain"), "it reads the whole table: {plan}");
     });
 }
 
