@@ -1153,6 +1153,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [At level 5, definitions were stored that 0.5.0 cannot use](bugs/level-5-stored-what-0.5-cannot-use.md)
 - [Cursors that lock starved until the upgrade was finalized](bugs/locking-cursors-starved-at-level-5.md)
 - [Indexes that PostgreSQL refuses, and two wrong codes](bugs/indexes-that-postgresql-refuses.md)
+- [1360. A lock that is later than the snapshot](decisions/1360-a-lock-that-is-later-than-the-snapshot.md)
+- [A closing under a row lock missed earlier entries](bugs/closing-missed-earlier-entries.md)
+- [A reserved block was handed out twice](bugs/a-stored-draw-lost-its-reservation.md)
+- [Small faults of cursors, locks and sequences](bugs/small-faults-of-cursors-locks-and-sequences.md)
 - [1340. A stored text is read as by the release of the cluster's level](decisions/1340-the-reading-of-a-stored-text.md)
 - [1341. The listed differences that can change rows](decisions/1341-listed-differences-that-can-change-rows.md)
 - [An array's name, a table's name and a hint were wrong](bugs/three-wrong-names.md)
@@ -1172,7 +1176,6 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A snapshot missed a table, and `LOCK` found a dropped one](bugs/names-of-an-old-catalog.md)
 - [Noted locks had the wrong timeout](bugs/noted-locks-had-the-wrong-timeout.md)
 - [A second cycle failed an open transaction](bugs/a-second-cycle-failed-an-open-transaction.md)
-- [A reserved block was handed out twice](bugs/a-stored-draw-lost-its-guard.md)
 - [Changed tests of 0.7.0: replays](checks/changed-tests-0.7.0-replays.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)

@@ -302,6 +302,10 @@ impl Locker {
         has_waited
     }
 
+    pub fn has(&self, claim: &Claim) -> bool {
+        self.ledger(&mut self.shared.state.lock_busy()).has(claim)
+    }
+
     /// Those of the notes for which it has neither the lock nor a pass.
     pub fn lacking<'a>(&self, notes: impl Iterator<Item = &'a Note>) -> Vec<Note> {
         let state = &mut *self.shared.state.lock_busy();

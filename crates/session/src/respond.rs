@@ -355,28 +355,42 @@ impl<'e, 'a> Responder<'e, 'a> {
     async fn read_on(&mut self, portal: &mut Portal, limit: u64, mut sink: Sink<'_>) -> Flow<u64> {
         self.prepare_to_read(portal).await?;
         portal.frame.may_pause = limit < u64::from(u32::MAX);
-        let present = self.executor.work.enter_snapshot_of(portal).await?;
         let is_new = self.executor.replay_patience.is_none();
-        let mut fetch = self.executor.begin_fetch(portal, is_new);
         let is_scanning =
             portal.stored.is_none() && portal.plan.uses.scans && portal.name.is_none();
-        let reading = async {
-            let (mut row, mut count) = (Vec::new(), 0);
-            while count < limit {
-                let has_row = self.next_of_portal(portal, &mut row).await?;
-                fetch.note(portal, has_row.then_some(&row));
-                if !has_row {
-                    break;
+        let (mut row, mut count) = (Vec::new(), 0);
+        loop {
+            let present = self.executor.work.enter_snapshot_of(portal).await?;
+            let mut fetch = self.executor.begin_fetch(portal, is_new);
+            // Returns whether it has stopped to have its rows compared before they leave.
+            let reading = async {
+                while count < limit {
+                    let has_row = self.next_of_portal(portal, &mut row).await?;
+                    fetch.note(portal, has_row.then_some(&row));
+                    if !has_row {
+                        break;
+                    }
+                    self.take_row(&portal.plan, &row, &mut sink)?;
+                    count += 1;
+                    match sink {
+                        Sink::Store(_) | Sink::Nowhere => {}
+                        _ if fetch.is_in_doubt() && self.executor.must_pass_on() => {
+                            return Ok(true);
+                        }
+                        _ => self.executor.relieve(is_scanning).await?,
+                    }
                 }
-                self.take_row(&portal.plan, &row, &mut sink, is_scanning).await?;
-                count += 1;
+                Flow::Ok(false)
+            };
+            let has_paused = reading.await;
+            self.executor.work.return_to(present);
+            let has_paused = has_paused?;
+            self.executor.end_fetch(portal, fetch).await?;
+            if !has_paused {
+                return Ok(count);
             }
-            Flow::Ok(count)
-        };
-        let count = reading.await;
-        self.executor.work.return_to(present);
-        let count = count?;
-        self.executor.end_fetch(portal, fetch).await.map(|()| count)
+            Box::pin(self.executor.relieve(is_scanning)).await?;
+        }
     }
 
     async fn next_of_portal(&mut self, portal: &mut Portal, row: &mut Vec<Value>) -> Flow<bool> {
@@ -398,17 +412,10 @@ impl<'e, 'a> Responder<'e, 'a> {
         }
     }
 
-    async fn take_row(
-        &mut self,
-        plan: &Plan,
-        row: &[Value],
-        sink: &mut Sink<'_>,
-        is_scanning: bool,
-    ) -> Flow<()> {
+    fn take_row(&mut self, plan: &Plan, row: &[Value], sink: &mut Sink<'_>) -> Flow<()> {
         match sink {
             Sink::Client(formats) => {
-                self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, row)?;
-                self.executor.relieve(is_scanning).await
+                self.put_row(plan.fields.as_deref().unwrap_or_default(), formats, row)
             }
             Sink::Store(rows) => Ok(rows.push(row.iter().cloned(), self.executor.engine)?),
             Sink::Nowhere => Ok(()),
@@ -618,7 +625,10 @@ impl Responder<'_, '_> {
             let (plan, rows) = (cursor.plan.clone(), cursor.rows.clone());
             let Some(row) = rows.get(cursor.position) else { return Ok(count) };
             cursor.position += 1;
-            self.take_row(&plan, row, &mut sink, false).await?;
+            self.take_row(&plan, row, &mut sink)?;
+            if let Sink::Client(_) = sink {
+                self.executor.relieve(false).await?;
+            }
         }
         Ok(limit)
     }

@@ -258,6 +258,10 @@ impl Definer<'_, '_> {
         }
         if !is_weak {
             tables.iter().try_for_each(|it| self.require_owner(&Object::Table(it.clone())))?;
+            let configuration = &self.executor.work.attempt.configuration;
+            if configuration.is_read_only && !configuration.is_in_recovery {
+                unsupported!("this mode of LOCK in a read-only transaction");
+            }
             self.begin_change(false)?;
             Box::pin(self.await_turn()).await?;
         }

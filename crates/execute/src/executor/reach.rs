@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use conclave_plan::catalog::{Catalog, RoutineId, Table};
-use conclave_plan::plan::{Body, Plan, Uses};
+use conclave_plan::plan::{Body, Expression, Plan, Uses};
 use conclave_plan::routine::Program;
 
 use super::Executor;
@@ -56,8 +56,14 @@ impl Reach<'_, '_> {
 
     /// Whether a cursor may work its rows out before they are asked for.
     pub fn may_read_ahead(&self, plan: &Plan) -> bool {
-        matches!(&plan.body, Body::Query(query) if query.is_steady())
-            && !plan.uses.reads_session
+        !plan.uses.reads_session && self.may_read_an_old_snapshot(plan)
+    }
+
+    /// Whether its functions neither need the latest rows, nor have an effect.
+    pub(crate) fn may_read_an_old_snapshot(&self, plan: &Plan) -> bool {
+        let Body::Query(query) = &plan.body else { return false };
+        query.node.is_steady_with(&self.stable_routines(&plan.uses))
+            && query.outputs.iter().all(Expression::is_steady)
             && !self.may_reach(self.executor.catalog(), &plan.uses.routines, &|it, _| {
                 it.involves_session
             })

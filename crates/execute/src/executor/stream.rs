@@ -177,13 +177,19 @@ impl Executor<'_> {
         if is_scanning {
             self.move_to_snapshot()?;
         }
-        // What has left cannot be taken back, so a transaction that may yet meet a conflict holds on.
-        if held < settings.held_answer_bytes && !self.work.transaction.is_on_snapshot() {
+        if !self.must_pass_on() {
             return Ok(());
         }
         Box::pin(self.pass_on()).await?;
         self.work.settle_last_answer();
         Ok(())
+    }
+
+    /// What has left cannot be taken back, so a transaction that may yet meet a conflict holds on for longer.
+    pub fn must_pass_on(&self) -> bool {
+        let (held, settings) = (self.work.answers.held().len(), self.engine.settings());
+        held >= settings.stream_chunk_bytes
+            && (held >= settings.held_answer_bytes || self.work.transaction.is_on_snapshot())
     }
 
     /// Has a transaction that only reads run again on a snapshot, where no conflict can reach it.
@@ -236,6 +242,7 @@ impl Executor<'_> {
         self.work.require_sum(self.engine.runtime())?;
         self.locking().require_locks()?;
         self.locking().make_locks_real().await?;
+        self.locking().catch_up_with_holders_of_rows(true).await?;
         if self.holding().has_unsettled_absences() {
             Box::pin(self.holding().settle_absences()).await?;
         }

@@ -23,6 +23,7 @@ use super::newcomers::Newcomers;
 use crate::Engine;
 use crate::executor::{Authority, Executor};
 use crate::lifetimes::Attempt;
+use crate::locks::late::LateLocks;
 use crate::locks::oversight::Title;
 use crate::retry::Space;
 use crate::sequence::Drawn;
@@ -54,6 +55,7 @@ pub struct BulkTransaction {
     pub(crate) reads_others: bool,
     pub newcomers: Newcomers,
     pub(crate) feed_order: FeedOrder,
+    pub(crate) late_locks: LateLocks,
     /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
     pub oid_floor: Oid,
     /// How often they have not.
@@ -439,7 +441,9 @@ impl Work {
         } = *self.bulk_transaction();
         let newcomers = std::mem::take(&mut self.bulk_transaction().newcomers);
         let feed_order = std::mem::take(&mut self.bulk_transaction().feed_order);
+        let late_locks = self.bulk_transaction().late_locks.for_next_run();
         *self.bulk_transaction() = BulkTransaction {
+            late_locks,
             attempts,
             table_locks_first,
             reads_others,

@@ -12,6 +12,7 @@ mod bulk;
 pub mod exclusive_locks;
 pub mod held;
 pub mod intents;
+pub(crate) mod late;
 pub mod oversight;
 pub(crate) mod readers;
 pub(crate) mod rows;

@@ -169,7 +169,11 @@ impl Locking<'_, '_> {
         table.encode_key(row, key);
         assert!(key.len() <= KEY_LENGTH_MAX, "a row that was found has a key that fits");
         let lock = Lock::row(table.tree_for(key), key);
-        self.as_others_name(table, lock)
+        let lock = self.as_others_name(table, lock)?;
+        if self.executor.work.is_bulk_transaction() {
+            self.executor.work.note_asked_row(lock.tree);
+        }
+        Some(lock)
     }
 
     /// [`Self::lock_row`], for a request that would wait.

@@ -114,7 +114,10 @@ impl Locking<'_, '_> {
         }
         let is_checked = !work.transaction.is_on_snapshot()
             || (commits && work.is_bulk_transaction_with_changes());
-        if stays_open || !is_checked { self.make_locks_real().await } else { Ok(()) }
+        if stays_open || !is_checked {
+            self.make_locks_real().await?;
+        }
+        if stays_open || commits { self.catch_up_with_holders_of_rows(false).await } else { Ok(()) }
     }
 
     /// For a commit that others' locks may be in the way of. Passes keep those out until it is done.
@@ -198,6 +201,7 @@ impl Locking<'_, '_> {
             work.transaction.require_committed_reads()?;
             work.locks.pay_for(work.transaction.notes().len(), self.executor.engine)?;
             work.transaction.note_holding();
+            work.note_late_claims(claims);
             if !work.locks.has_asked_for_rows && self.executor.engine.role().is_some() {
                 Box::pin(self.rest_after_blocking(claims)).await?;
             }

@@ -72,6 +72,11 @@ pub struct Fetch {
 }
 
 impl Fetch {
+    /// Whether its rows may yet turn out not to be those of the opening, so that none may leave before it ends.
+    pub fn is_in_doubt(&self) -> bool {
+        self.hasher.is_some()
+    }
+
     /// Must follow each row that is taken for the client, and the end.
     pub fn note(&mut self, portal: &mut Portal, row: Option<&[Value]>) {
         let Some(row) = row else { return self.has_ended = true };
@@ -324,7 +329,12 @@ impl Executor<'_> {
     /// Lets a twin take over, if the transaction may leave the cursor behind on that snapshot.
     async fn move_cursor_onto(&mut self, portal: &mut Portal, snapshot: &KeptSnapshot) -> Flow<()> {
         let work = &*self.work;
+        // Under other settings the twin might skip other rows than those that have been given.
+        let may_be_reconfigured = portal.plan.uses.reads_session
+            && portal.fidelity.given > 0
+            && !Arc::ptr_eq(&work.attempt.configuration, work.initial_configuration());
         if work.transaction.is_on_snapshot()
+            || may_be_reconfigured
             || work.attempt.catalog.is_private
             || work.transaction.notes().has_deferred_rows()
             || !self.may_leave_behind(portal)

@@ -183,10 +183,14 @@ impl Work {
 impl Executor<'_> {
     /// Not one whose functions must see the latest rows, or may write.
     pub(super) fn may_leave_behind(&self, Portal { plan, frame, stored, .. }: &Portal) -> bool {
+        let attempt = &self.work.attempt;
+        // Before a write it would have to be read ahead.
+        let never_writes = attempt.began_read_only && attempt.configuration.is_read_only;
         self.work.is_read_committed()
             && frame.snapshot.is_none()
             && stored.is_none()
-            && self.reach().may_read_ahead(plan)
+            && (never_writes || !plan.uses.reads_session)
+            && self.reach().may_read_an_old_snapshot(plan)
             && !self.reach().may_write(&plan.uses.routines)
     }
 

@@ -74,8 +74,9 @@ impl Work {
         (old, new): (Option<&[Value]>, Option<&[Value]>),
         is_deferred: bool,
     ) {
-        let Some(row) = new.or(old) else { return };
-        self.attempt.effects.sightings.note_row(row);
+        if new.or(old).is_none() {
+            return;
+        }
         match self.sums() {
             Some(sums) if is_deferred => sums.add_deferred(table, old, new),
             Some(sums) => sums.add_changes(RowSums::of(table, old, new)),

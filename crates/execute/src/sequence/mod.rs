@@ -33,7 +33,7 @@ pub struct Drawn {
     values: Vec<(SequenceId, i64)>,
     /// Of the last `nextval`.
     latest: Option<SequenceId>,
-    /// Of each sequence, the last that was not drawn for a row, if the session had an advisory lock.
+    /// Of each sequence, the last that a call has drawn, if the session had an advisory lock.
     locked: BTreeMap<SequenceId, i64>,
     /// There was a `DISCARD`.
     pub forgets_earlier: bool,
@@ -163,11 +163,7 @@ impl Drawing<'_, '_> {
             Some((_, place)) => {
                 place.draw(&definition_of(&sequence)).map_err(|it| stop_for(&sequence, it))?
             }
-            None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
-            None => {
-                self.executor.work.attempt.effects.sightings.forget(sequence.id);
-                self.draw_shared(&sequence).await?
-            }
+            None => self.draw_seen(&sequence, naming).await?,
         };
         self.executor.work.attempt.drawn.note(sequence.id, value);
         self.executor.work.attempt.drawn.latest = Some(sequence.id);

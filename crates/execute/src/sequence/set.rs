@@ -16,9 +16,9 @@ use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, fail, not_serializable}
 use conclave_runtime::{Bug, Instant};
 use conclave_sequences::Place;
 use conclave_syntax::ast::Privilege;
-use conclave_value::Value;
+use smallvec::SmallVec;
 
-use super::{definition_of, stop_for};
+use super::{Naming, definition_of, stop_for};
 use crate::replay::outside::Grounds;
 use crate::replay::tape::{Draws, Position, Source};
 use crate::sequence::Drawing;
@@ -27,20 +27,24 @@ use crate::work::Work;
 /// A pause may last this long, and twice what the lost run took between its two calls.
 const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
 
-/// The last that one run has seen of each shared sequence.
+/// The last that one run has seen of each shared sequence. What it has stored since does not matter.
 #[derive(Default)]
-pub(crate) struct Sightings(Vec<Sighting>);
+pub(crate) struct Sightings(SmallVec<[Sighting; 1]>);
+
+type Track = (Source, Position);
 
 #[derive(Clone, Copy)]
 struct Sighting {
     id: SequenceId,
     place: Place,
     /// Where it is on the tape.
-    track: (Source, Position),
+    track: Track,
     statement: u32,
+    /// The first of the draws that have led to it.
     at: Instant,
-    /// It may have been drawn for a row. Only a move beyond it is then taken to reserve anything.
-    is_stored: bool,
+    /// It is a draw by a call, and not by a column's default.
+    is_asked: bool,
+    precedes_change: bool,
 }
 
 impl Sighting {
@@ -52,8 +56,8 @@ impl Sighting {
     fn first_unused(&self, sequence: &Sequence, place: Place, statement: u32) -> Option<i128> {
         let definition = definition_of(sequence);
         let (seen_next, new_next) = (self.place.next(&definition), place.next(&definition));
-        if self.is_draw()
-            && (self.statement == statement || place.has_given(&definition, seen_next))
+        if (self.is_asked && self.statement == statement)
+            || (self.is_draw() && place.has_given(&definition, seen_next))
         {
             return Some(seen_next);
         }
@@ -62,27 +66,17 @@ impl Sighting {
 }
 
 impl Sightings {
-    #[inline]
-    pub fn note_row(&mut self, row: &[Value]) {
-        for it in &mut self.0 {
-            it.is_stored |=
-                it.is_draw() && row.iter().any(|value| value.as_int() == Some(it.place.last));
-        }
+    /// Must precede each change that may be made in bulk.
+    pub fn begin_change(&mut self) {
+        self.0.iter_mut().for_each(|it| it.precedes_change = true);
     }
 
+    /// No pause may last through a load, so nothing is reserved from what its defaults have drawn.
     pub fn note_bulk(&mut self) {
-        self.0.iter_mut().for_each(|it| it.is_stored = it.is_draw());
+        self.0.retain(|it| !it.is_draw() || it.precedes_change || it.is_asked);
     }
 
-    /// Forgets the sequence's, and returns it if a move to `place` may go on from it.
-    fn take(&mut self, sequence: &Sequence, place: Place) -> Option<Sighting> {
-        let (seen, definition) =
-            (self.0.iter().find(|it| it.id == sequence.id).copied(), definition_of(sequence));
-        self.forget(sequence.id);
-        seen.filter(|it| !it.is_stored || place.has_given(&definition, it.place.next(&definition)))
-    }
-
-    pub(super) fn forget(&mut self, id: SequenceId) {
+    fn forget(&mut self, id: SequenceId) {
         self.0.retain(|it| it.id != id);
     }
 }
@@ -94,36 +88,38 @@ fn repeat_place(draws: &mut Draws, source: Source) -> Option<Place> {
 impl Work {
     /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
-        let draws =
-            self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw() && !it.is_stored);
+        let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_asked);
         self.attempt.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
     }
 }
 
 impl Drawing<'_, '_> {
-    fn track_of(&self, source: Source) -> (Source, Position) {
+    fn track_of(&self, source: Source) -> Track {
         (source, self.executor.work.tape.draws.position(source))
     }
 
-    fn note_sighting(&mut self, id: SequenceId, place: Place, track: (Source, Position)) {
-        let (statement, at) =
-            (self.executor.work.attempt.statement, self.executor.engine.runtime().now());
-        self.executor.work.attempt.effects.sightings.forget(id);
-        self.executor.work.attempt.effects.sightings.0.push(Sighting {
-            id,
-            place,
-            track,
-            statement,
-            at,
-            is_stored: false,
-        });
+    fn note_sighting(&mut self, id: SequenceId, place: Place, track: Track, is_asked: bool) {
+        let attempt = &mut self.executor.work.attempt;
+        let (statement, sightings) = (attempt.statement, &mut attempt.effects.sightings);
+        let earlier = sightings.0.iter().find(|it| it.id == id && it.is_draw());
+        let at = earlier.map_or_else(|| self.executor.engine.runtime().now(), |it| it.at);
+        sightings.forget(id);
+        let precedes_change = false;
+        sightings.0.push(Sighting { id, place, track, statement, at, is_asked, precedes_change });
     }
 
-    pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
-        self.lock_what_was_altered(sequence).await?;
+    /// Draws a value that a `setval` may go on from.
+    pub(super) async fn draw_seen(
+        &mut self,
+        sequence: &Arc<Sequence>,
+        naming: Naming,
+    ) -> Flow<i64> {
+        if naming == Naming::Call {
+            Box::pin(self.lock_what_was_altered(sequence)).await?;
+        }
         let track = self.track_of(Source::Sequence(sequence.tree));
         let value = self.draw_shared(sequence).await?;
-        self.note_sighting(sequence.id, Place::after(value), track);
+        self.note_sighting(sequence.id, Place::after(value), track, naming == Naming::Call);
         Ok(value)
     }
 
@@ -143,12 +139,15 @@ impl Drawing<'_, '_> {
             Some(place) => place,
             None => self.look_anew(sequence).await?,
         };
-        self.note_sighting(sequence.id, place, track);
+        self.note_sighting(sequence.id, place, track, false);
         Ok(place)
     }
 
     pub(super) async fn look_anew(&mut self, sequence: &Arc<Sequence>) -> Flow<Place> {
         let place = Box::pin(self.look_at_latest(sequence)).await?;
+        // It may have drawn under wider limits, which were never committed.
+        let last = place.last.clamp(sequence.minimum, sequence.maximum);
+        let place = if last == place.last { place } else { Place::after(last) };
         for part in [place.last, place.is_called.into()] {
             self.executor.work.tape.record_anew(
                 Source::Place(sequence.tree),
@@ -230,7 +229,17 @@ impl Drawing<'_, '_> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
-        let sighting = self.executor.work.attempt.effects.sightings.take(sequence, place);
+        let sighting = self
+            .executor
+            .work
+            .attempt
+            .effects
+            .sightings
+            .0
+            .iter()
+            .find(|it| it.id == sequence.id)
+            .copied();
+        self.executor.work.attempt.effects.sightings.forget(sequence.id);
         if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
             self.executor
                 .engine
@@ -249,7 +258,7 @@ impl Drawing<'_, '_> {
         let grounds = self.confirm_before_setting(sequence, place).await?;
         let definition = definition_of(sequence);
         let unused = match (superseded, sighting) {
-            (Some(_), Some(seen)) if seen.is_draw() => {
+            (Some(_), Some(seen)) if seen.is_asked => {
                 return Err(Stop::Retry(RetryCause::Diverged));
             }
             (Some(old), _) if old.has_given(&definition, place.next(&definition)) => {
@@ -261,6 +270,9 @@ impl Drawing<'_, '_> {
             }
             (None, None) => self.first_unused_by_session(sequence, place)?,
         };
+        // A value beyond the limits is nobody's.
+        let unused =
+            unused.filter(|it| (sequence.minimum.into()..=sequence.maximum.into()).contains(it));
         self.executor.work.begin_outside_effect(grounds);
         let pause = self.executor.work.tape.supplies.pause_of(sequence.tree);
         let now = self.executor.engine.runtime().now();

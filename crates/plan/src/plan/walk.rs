@@ -155,9 +155,14 @@ impl Node {
 
     /// Whether nobody can tell which rows it reads, or when.
     pub fn is_steady(&self) -> bool {
+        self.is_steady_with(&[])
+    }
+
+    /// The same, for one who knows these routines to be `stable`.
+    pub fn is_steady_with(&self, stable: &[crate::catalog::RoutineId]) -> bool {
         let is_limited = self.any(&|node| matches!(node, Self::Limit { .. }));
         !self.any(&|node| match node {
-            Self::Routine { .. } => true,
+            Self::Routine { call, .. } if !stable.contains(&call.routine) => true,
             Self::Spooled { source, .. } => !source.rows.is_steady,
             Self::Scan(scan) if scan.skips_locked || (scan.is_locked && is_limited) => true,
             _ => !node.expressions().into_iter().all(Expression::is_steady),

@@ -750,3 +750,55 @@ fn no_row_is_retired_under_a_cursor_that_locks() {
         assert_eq!(kind.rest(&mut client).await.unwrap(), ["2|9", "3|1"]);
     });
 }
+
+#[test]
+fn no_row_of_a_later_commit_leaves_before_its_fetch_fails() {
+    simulate(0..3, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}")).await;
+        let kind = if world.seed() < 2 { Kind::Declared } else { Kind::Portal };
+        other.run("INSERT INTO t SELECT generate_series(21, 400), 0, 0, repeat('x', 500)").await;
+        client.run(&format!("BEGIN; {WRITE}")).await;
+        kind.open(&mut client, "SELECT n, pad FROM t ORDER BY id").await;
+        other.run("UPDATE t SET n = 1 WHERE id = 350").await;
+        assert_eq!(kind.fetch(&mut client, 400).await.unwrap_err(), "40001");
+        assert!(client.inbox.rows_before_error.iter().all(|it| it.starts_with("0|")));
+    });
+}
+
+const REPORT: &str =
+    "CREATE FUNCTION report() RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN
+        RETURN QUERY SELECT n FROM t ORDER BY id;
+    END $$";
+const WITH_SETTING: &str = "SELECT n, current_setting('TimeZone') FROM t ORDER BY id";
+
+/// The cursor is first read after a change, and perhaps after a write.
+fn fetch_in_read_committed(query: &'static str, mode: &'static str, between: &'static str) {
+    simulate(0..2, move |world| async move {
+        let (cluster, _, mut other) = pair(&world).await;
+        other.run(&format!("{SCHEMA}; {FILL}; {REPORT}; {GRANT}")).await;
+        let mut client = log_in(&cluster, 1).await;
+        let expected = other.run(query).await;
+        client.run(&format!("BEGIN {mode}; SELECT sum(n) FROM t")).await;
+        client.run(&format!("DECLARE c CURSOR FOR {query}")).await;
+        other.run(CREDIT).await;
+        assert_eq!(client.run("SELECT sum(n) FROM t").await, "1");
+        client.run(between).await;
+        let rows = [client.run("FETCH 3 c").await, client.run("FETCH ALL c").await];
+        assert_eq!(rows.join(" "), expected);
+        client.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn in_read_committed_no_commit_fails_a_cursor_over_a_stable_function() {
+    fetch_in_read_committed("SELECT * FROM report()", "READ ONLY", "");
+    fetch_in_read_committed("SELECT * FROM report()", "", "UPDATE t SET n = 2 WHERE id = 5");
+    fetch_in_read_committed(WITH_SETTING, "READ ONLY", "");
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_no_commit_fails_a_writers_cursor_that_reads_a_setting() {
+    fetch_in_read_committed(WITH_SETTING, "", "");
+}

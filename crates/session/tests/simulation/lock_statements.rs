@@ -401,3 +401,60 @@ fn a_reader_whose_first_answer_is_on_its_way_from_the_hub_is_not_passed() {
     })
     .assert_reached(&[crate::remote_sessions::MOVED, "sql: took a lock for an open reader"]);
 }
+
+#[test]
+fn a_lock_ends_with_the_block_that_an_exception_undoes() {
+    for mode in ["SHARE", "EXCLUSIVE"] {
+        simulate(0..2, move |world| async move {
+            let (_cluster, mut a, mut b) = pair(&world).await;
+            b.run(&format!("{SETUP}; CREATE TABLE kept (n int); SET lock_timeout = 2000")).await;
+            a.run(&format!(
+                "BEGIN; DO $$ BEGIN LOCK kept IN {mode} MODE;
+                BEGIN LOCK t IN {mode} MODE; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END; END $$"
+            ))
+            .await;
+            for count in ["2", "3"] {
+                b.run(INSERT).await;
+                assert_eq!(b.refusal("INSERT INTO kept VALUES (1)").await, "55P03");
+                if count == "2" {
+                    assert_eq!(a.run("SELECT count(*) FROM kept").await, "0");
+                }
+                assert_eq!(b.run("SELECT count(*) FROM t").await, count);
+            }
+            a.run("COMMIT").await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_issue_a_report_may_keep_writers_out() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, _) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN READ ONLY; LOCK t IN SHARE MODE").await;
+    });
+}
+
+fn end_repeatable_read_with(statement: &'static str) {
+    simulate(0..1, move |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(&format!("{SETUP}; CREATE TABLE other ()")).await;
+        a.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await;
+        b.run("UPDATE t SET n = 2").await;
+        a.run(statement).await;
+        a.run("COMMIT").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_repeatable_read_may_notify_after_its_rows_have_changed() {
+    end_repeatable_read_with("NOTIFY done");
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_a_repeatable_read_may_lock_a_table_after_its_rows_have_changed() {
+    end_repeatable_read_with("LOCK other IN SHARE MODE");
+}

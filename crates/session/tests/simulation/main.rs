@@ -18,6 +18,7 @@ mod guards;
 mod identities;
 mod intents;
 mod interruptions;
+mod late_locks;
 mod later_commits;
 mod later_requests;
 mod ledger;

@@ -252,3 +252,25 @@ fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
         join(work, join_all([1, 2].map(pay))).await;
     });
 }
+
+#[test]
+fn a_block_is_nobody_elses_whatever_is_stored_between_the_two_calls() {
+    for draw in [
+        "first := nextval('s'); INSERT INTO t VALUES (first)",
+        "INSERT INTO t DEFAULT VALUES RETURNING id INTO first",
+        "first := nextval('s'); INSERT INTO u SELECT -n FROM generate_series(1, 4000) n",
+    ] {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, _) = pair(&world).await;
+            a.run(&format!(
+                "{SETUP}; CREATE TABLE u (n int); CREATE FUNCTION reserve() RETURNS bigint LANGUAGE plpgsql AS $$
+                DECLARE first bigint; BEGIN {draw}; PERFORM pg_sleep(0.6); RETURN setval('s', first + 99); END $$"
+            ))
+            .await;
+            let given = Given::default();
+            let work = given.take(&mut a, &["SELECT reserve()"; 2], 100);
+            let draws = (&["SELECT nextval('s')"][..], SECOND / 4);
+            given.beside_draws((&world, &cluster), draws, work).await;
+        });
+    }
+}

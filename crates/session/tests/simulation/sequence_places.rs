@@ -140,3 +140,16 @@ fn a_block_that_is_taken_ahead_is_not_the_draw_of_another() {
         }
     });
 }
+
+#[test]
+fn a_widening_that_is_rolled_back_leaves_a_place_that_can_be_restored() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run("CREATE SEQUENCE s MAXVALUE 2; SELECT nextval('s'), nextval('s')").await;
+        a.run("BEGIN; ALTER SEQUENCE s MAXVALUE 10").await;
+        assert_eq!(a.run("SELECT nextval('s'); SELECT last_value FROM s").await, "3 3");
+        a.run("ROLLBACK").await;
+        assert_eq!(b.refusal("SELECT nextval('s')").await, "2200H");
+        assert_eq!(b.run("SELECT setval('s', last_value, is_called) FROM s").await, "2");
+    });
+}

@@ -195,6 +195,17 @@ impl Transaction {
         self.attempt.bulk_transaction.as_deref().map(lately).unwrap_or_default()
     }
 
+    /// Begins the list for [`Self::take_further_reads`], unless it has been begun.
+    pub fn list_further_reads(&mut self) {
+        self.bulk_transaction().footprint.lock().further.get_or_insert_default();
+    }
+
+    /// The trees of which it has kept a read since their list was begun or last taken.
+    pub fn take_further_reads(&mut self) -> BTreeSet<TreeId> {
+        let mut footprint = self.bulk_transaction().footprint.lock();
+        footprint.further.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     /// From now on reads of these trees, and only of these, are not kept: the caller watches them.
     /// It does not apply to the forks that there are. Returns those that were excused until now.
     pub fn excuse(&mut self, trees: &[TreeId]) -> Vec<TreeId> {

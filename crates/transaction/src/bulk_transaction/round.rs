@@ -158,6 +158,15 @@ impl Transaction {
         self.check_footprint(&round).await
     }
 
+    /// The same, for what it has read of these trees.
+    pub async fn require_current_reads_of(&mut self, trees: &BTreeSet<TreeId>) -> Result<()> {
+        if trees.is_empty() {
+            return Ok(());
+        }
+        let round = self.open_round().await?;
+        self.check_trees(&round, trees.iter().copied().collect()).await
+    }
+
     /// The same check, for the time from an `earlier` snapshot until the bulk transaction's.
     pub(crate) async fn require_reads_unchanged_since(
         &mut self,
@@ -206,6 +215,10 @@ impl Transaction {
         trees.extend(self.bulk_transaction().ingested_runs.iter().map(|it| it.tree));
         trees.sort_unstable();
         trees.dedup();
+        self.check_trees(round, trees).await
+    }
+
+    async fn check_trees(&mut self, round: &Round, mut trees: Vec<TreeId>) -> Result<()> {
         trees
             .retain(|&tree| !self.attempt.proposal.attached.iter().any(|fresh| fresh.id() == tree));
         trees.iter().try_for_each(|&tree| self.require_coverage(&round.from, tree))?;
