@@ -23,7 +23,7 @@ A block that a refill finds on no disk keeps the slot from counting, and starts 
 **Moves** still go by `wait_until_whole`, which reads every needed block again and so proves more. It now renews the catalog's rings too.
 
 **What it costs.** One more epoch after each return of a vote disk, at level 7. A life's start writes two more registers. Commits pay nothing.
-A swap is no slower than it was, but `status` now waits for its end. With a log of 200 MB and links of 50 MB/s, on a saturated machine and a debug build, "All is well" came 2.5 to 12 s after each swap, where it had come within a second.
+A swap is no slower than it was, but `status` now waits for its end. With a log of 200 MB and links of 50 MB/s, on a saturated machine and a debug build, a swap took 2.5 to 12 s until "All is well" in one run, and 17 to 18 s in another. That had come within a second of the disk's return.
 The refill still rests for three quarters of the time while its log takes records, and no longer rests beside an idle one, nor for the time that the way to a far disk takes.
 It compares the whole log, however short the absence. So a site 80 ms away counts again only after about a minute for each 200 MB, unless a checkpoint comes first (worked out, not measured).
 
