@@ -19,4 +19,4 @@ It passed over them only if they had been overwritten. It now does so if they ar
 A log without a cut mark is sealed from its opening, if slots in two failure groups that were sent all of it show that it has not come round.
 A sealed log whose blocks went with the old disks may have had commits. No flag overruled that, so the database never opened. The error now names one that gives up all of that log.
 
-**Tests.** `what_status_says_can_be_lost_can_be_lost_after_any_change`, the redo tests in `whole.rs`, and the audit's `swap-vote-disks`.
+**Tests.** `what_status_says_can_be_lost_can_be_lost_after_any_change` (which also passed seeds 100 to 619), the redo tests in `whole.rs`, and the audit's `swap-vote-disks`.
