@@ -1182,6 +1182,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The ten held-back ledgers](checks/held-back-ledgers.md)
 - [1330. What a switch proves](decisions/1330-what-a-switch-proves.md)
 - [1331. A stream that confirms nothing](decisions/1331-a-stream-that-confirms-nothing.md)
+- [1332. A stamp of the catalogs](decisions/1332-a-stamp-of-the-catalogs.md)
+- [The switch stopped the writers without a bound](bugs/import-stopped-writers-without-bound.md)
+- [The import left out what no dump shows](bugs/import-left-out-what-no-dump-shows.md)
 - [The import said "Switched" of sides that differed](bugs/import-switched-without-proof.md)
 - [The import held up its source](bugs/import-as-a-synchronous-standby.md)
 - [The import's check omitted differences](bugs/import-check-and-way-back.md)

@@ -18,4 +18,6 @@ The import checked once, and then trusted its own notes. Six ways to exit with 0
 
 The last position before the switch is taken by a commit that waits for the source's synchronous standbys, so they have the fence.
 
+The dump has since moved before the fence: see [1332](1332-a-stamp-of-the-catalogs.md).
+
 None of the alternatives was built or timed.

@@ -7,11 +7,25 @@ use anyhow::{Result, ensure};
 
 use crate::client::Client;
 
-/// The user's schemas as `n`, and their relations as `r`.
-pub const OWN: &str = r"WITH n AS (SELECT oid FROM pg_namespace
-        WHERE nspname !~ '^(pg_|information_schema$|conclave_import_)'),
+/// Matches the name of what an import makes in the source. Any other name is a user's.
+macro_rules! import_name {
+    () => {
+        "^conclave_import_[0-9a-f]{16}$"
+    };
+}
+pub const IMPORT_NAME: &str = import_name!();
+
+/// The user's schemas as `n`, their relations as `r`, and all triggers but the import's as `g`.
+pub const OWN: &str = concat!(
+    "WITH n AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)|",
+    import_name!(),
+    "'),
     r AS (SELECT * FROM pg_class c WHERE relnamespace IN (TABLE n) AND NOT EXISTS (SELECT FROM
-        pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))";
+        pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')),
+    g AS (SELECT * FROM pg_trigger WHERE tgname !~ '",
+    import_name!(),
+    "')"
+);
 
 /// It changes with a promotion.
 pub const TIMELINE: &str = "left(pg_walfile_name(pg_current_wal_lsn()), 8)";
@@ -125,8 +139,7 @@ pub fn fingerprint(source: &mut Client) -> Result<String> {
             THEN contypid::regtype::text ELSE conrelid::regclass::text END), pg_get_constraintdef(oid)
             FROM pg_constraint WHERE connamespace IN (TABLE n)
         UNION ALL SELECT format('the trigger %I', tgname), pg_get_triggerdef(t.oid) || tgenabled::text
-            FROM pg_trigger t JOIN r ON r.oid = tgrelid
-            WHERE NOT tgisinternal AND tgname !~ '^conclave_import_'
+            FROM g t JOIN r ON r.oid = tgrelid WHERE NOT tgisinternal
         UNION ALL SELECT 'the routine ' || oid::regprocedure, ROW(proowner, proacl,
             CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END)::text
             FROM pg_proc WHERE pronamespace IN (TABLE n)

@@ -43,6 +43,21 @@ const REFUSED: &str = r"
             AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary END
             AND NOT EXISTS (SELECT FROM pg_attribute
                 WHERE attrelid = r.oid AND attnum = ANY (indkey) AND attgenerated <> ''))
+    UNION ALL SELECT DISTINCT format('the triggers that enforce the constraint %I are disabled on %s, which a dump does not show. Run ALTER TABLE %2$s ENABLE TRIGGER ALL, or drop it',
+        conname, r.oid::regclass) FROM r JOIN g ON tgrelid = r.oid JOIN pg_constraint c ON c.oid = tgconstraint
+        WHERE tgisinternal AND tgenabled IN ('D', 'R')
+    UNION ALL SELECT format('the unique index %s is enforced but invalid, so a dump leaves it out. Let its building end, reindex it or drop it',
+        oid::regclass) FROM r JOIN pg_index ON indexrelid = oid WHERE indisunique AND indisready AND NOT indisvalid
+    UNION ALL SELECT format('%s belongs to the extension %I, so it would not be copied. Run ALTER EXTENSION %2$I DROP for it',
+        c.oid::regclass, extname) FROM pg_class c
+        JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
+        WHERE relkind IN ('r', 'p', 'S', 'm', 'f')
+    UNION ALL SELECT format('%s is in a schema of the system, so it would not be copied. Move it to another', oid::regclass)
+        FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'S') AND relname !~ '^sql_'
+        AND relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema'))
+    UNION ALL SELECT format('the switch locks all %s sequences, which would take over half of the source''s locks. Raise max_locks_per_transaction',
+        count(*)) FROM r WHERE relkind = 'S' HAVING 2 * count(*) > current_setting('max_locks_per_transaction')::bigint
+            * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
     UNION ALL SELECT format('the subscription %I writes to the source, and the switch would not stop it. Disable it', subname)
         FROM pg_subscription WHERE subenabled
         AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
@@ -57,10 +72,17 @@ const OTHERWISE: &str = r"
         FROM pg_db_role_setting, unnest(setconfig) s
         WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     UNION SELECT format('the publication %I is not carried over', pubname) FROM pg_publication
-        WHERE pubname !~ '^conclave_import_'
+        WHERE pubname !~ '^conclave_import_[0-9a-f]{16}$'
     UNION SELECT format('%s has no primary key, so each update or delete of it during the move reads the whole table',
         oid::regclass) FROM r WHERE relkind = 'r' AND relreplident = 'f'
         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND indisprimary)
+    UNION SELECT format('the %s was added to the extension %I, and is missing here unless that brings it',
+        pg_describe_object(classid, objid, 0), extname) FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid
+        WHERE deptype = 'e' AND NOT d.xmin = e.xmin AND (classid, objid) IN (
+            SELECT tableoid, oid FROM pg_class WHERE relkind = 'v' UNION ALL SELECT tableoid, oid FROM pg_namespace
+            UNION ALL SELECT tableoid, oid FROM pg_type WHERE typtype IN ('d', 'e', 'r')
+                OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')
+            UNION ALL SELECT tableoid, oid FROM pg_proc WHERE probin IS NULL)
     UNION SELECT format('%s will have REPLICA IDENTITY FULL', oid::regclass) FROM r
         WHERE relkind = 'r' AND relreplident = 'i'
     UNION SELECT format('the role %I is no superuser, so the switch cannot keep an owner from disabling the triggers that stop the writers',
@@ -69,7 +91,7 @@ const OTHERWISE: &str = r"
         FROM r JOIN pg_index ON indrelid = r.oid JOIN pg_attribute ON attrelid = r.oid AND attnum = ANY (indkey)
         WHERE indisprimary AND attgenerated <> ''
     UNION SELECT format('the way back cannot follow %s, whose trigger %I would act a second time', r.oid::regclass, tgname)
-        FROM r JOIN pg_trigger ON tgrelid = r.oid WHERE tgenabled IN ('A', 'R') AND tgname !~ '^conclave_import_'
+        FROM r JOIN g ON tgrelid = r.oid WHERE tgenabled IN ('A', 'R')
     UNION SELECT format('the membership of %s in %s is not carried over. Grant it here', member::regrole, roleid::regrole)
         FROM pg_auth_members WHERE roleid::regrole::text !~ '^pg_'
     UNION SELECT 'the owner of the database, and the privileges on it, are not carried over. Set them with ALTER DATABASE and GRANT'

@@ -27,7 +27,8 @@ const SETTINGS: &str = "SET search_path = ''; SET TimeZone = 'UTC'; SET DateStyl
     SET IntervalStyle = 'postgres'; SET extra_float_digits = 1; SET bytea_output = 'hex';
     SET standard_conforming_strings = on; SET row_security = off; SET statement_timeout = 0;
     SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-    SET check_function_bodies = off; SET client_min_messages = warning";
+    SET check_function_bodies = off; SET client_min_messages = warning;
+    SELECT set_config(name, 'off', false) FROM pg_settings WHERE name = 'quote_all_identifiers'";
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Reading a whole table can take this long. A dead host is noticed far sooner, by TCP.
 pub const PATIENCE: Duration = Duration::from_secs(6 * 3600);
@@ -105,6 +106,8 @@ pub struct Client {
     output: BytesMut,
     buffer: Box<[u8]>,
     patience: Duration,
+    /// A wait has run out, so the next answer may be that of an earlier request.
+    is_given_up: bool,
     /// This server alone, if it is one of several.
     probed: Option<Address>,
     /// What the server has warned of, up to a limit.
@@ -159,7 +162,17 @@ impl Client {
             sockopt::set_socket_timeout(&descriptor, direction, Some(TICK))?;
         }
         let (patience, probed, warnings) = (LOGIN_PATIENCE, None, Vec::new());
-        Ok(Self { socket, descriptor, input, output, buffer, patience, probed, warnings })
+        Ok(Self {
+            socket,
+            descriptor,
+            input,
+            output,
+            buffer,
+            patience,
+            is_given_up: false,
+            probed,
+            warnings,
+        })
     }
 
     fn log_in(&mut self, address: &Address, more: &[(&str, &str)]) -> Result<()> {
@@ -215,14 +228,13 @@ impl Client {
         let start = Instant::now();
         let mut probed_at = start;
         loop {
+            ensure!(!self.is_given_up, Failure::transient("the server does not answer"));
             if let Some(value) = step(self)? {
                 return Ok(value);
             }
-            ensure!(
-                start.elapsed() < self.patience,
-                Failure::transient("the server does not answer")
-            );
+            self.is_given_up = start.elapsed() >= self.patience;
             if let Some(address) = &self.probed
+                && !self.is_given_up
                 && probed_at.elapsed() > PROBE_PERIOD
             {
                 // A refusal is an answer too.

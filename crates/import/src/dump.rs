@@ -1,15 +1,16 @@
 //! The source's schema, as `pg_dump` writes it, cut into its objects.
 
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Address;
+use crate::catalog::IMPORT_NAME;
 use crate::client::Failure;
 
 const HEADING: &str = "--\n-- Name: ";
+const SETTINGS: &str = "-c standard_conforming_strings=on -c quote_all_identifiers=off";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Object {
@@ -22,18 +23,18 @@ pub struct Object {
     pub validation: Option<String>,
 }
 
-/// It waits for each table's lock for `patience`.
-pub fn read(source: &Address, patience: Duration) -> Result<Vec<Object>> {
+/// It takes a round trip for each view and routine, so it is never run while the writers are stopped.
+pub fn read(source: &Address) -> Result<Vec<Object>> {
     let mut command = Command::new("pg_dump");
     command.args(["--schema-only", "--no-password", "--encoding=UTF8"]);
-    command.arg(format!("--lock-wait-timeout={}", patience.as_millis()));
+    command.args(["--lock-wait-timeout=60s", "--no-table-access-method"]);
     command.args(["--no-publications", "--no-subscriptions", "--no-tablespaces"]);
-    command.args(["--no-table-access-method", "--exclude-schema=conclave_import_*"]);
+    command.arg(format!("--exclude-schema={}", IMPORT_NAME.trim_matches(['^', '$'])));
     // Those of the environment may well be for the other side.
     for (name, _) in std::env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"PG")) {
         command.env_remove(name);
     }
-    command.envs(source.variables()).env("PGOPTIONS", "-c standard_conforming_strings=on");
+    command.envs(source.variables()).env("PGOPTIONS", SETTINGS).env("PGCONNECT_TIMEOUT", "10");
     let output = command
         .output()
         .context("cannot run pg_dump; install release 15, or the source's if that is later")?;
@@ -42,9 +43,8 @@ pub fn read(source: &Address, patience: Duration) -> Result<Vec<Object>> {
 }
 
 /// The source's schema as it is now. It has been read before, so a failure is worth another try.
-pub fn lines(source: &Address, patience: Duration) -> Result<String> {
-    let objects =
-        read(source, patience).map_err(|error| Failure::transient(format!("{error:#}")))?;
+pub fn lines(source: &Address) -> Result<String> {
+    let objects = read(source).map_err(|error| Failure::transient(format!("{error:#}")))?;
     Ok(lines_of(&objects))
 }
 
@@ -88,7 +88,9 @@ fn objects(dump: &str) -> Vec<Object> {
         let is_late = key.is_some() || is_unchecked || LATE.iter().any(|it| sql.starts_with(it));
         const FENCE: [&str; 2] =
             ["CREATE TRIGGER conclave_import_", "CREATE EVENT TRIGGER conclave_import_"];
-        let is_fence = FENCE.iter().any(|it| sql.starts_with(it));
+        let suffix = FENCE.iter().find_map(|it| sql.strip_prefix(it)?.split(' ').next());
+        let is_digit = |it| matches!(it, b'0'..=b'9' | b'a'..=b'f');
+        let is_fence = suffix.is_some_and(|it| it.len() == 16 && it.bytes().all(is_digit));
         (!is_fence).then_some(Object { title, sql, is_late, validation })
     };
     starts.windows(2).filter_map(object).collect()

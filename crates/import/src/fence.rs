@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::catalog::{OWN, TIMELINE, Table, lines};
+use crate::catalog::{IMPORT_NAME, OWN, TIMELINE, Table, lines};
 use crate::client::{Client, Failure, literal};
 use crate::state::random_name;
 
@@ -67,7 +67,7 @@ pub fn open(source: &mut Client, name: &str, cluster: &str) -> Result<()> {
 /// Of this cluster's imports.
 pub fn names(source: &mut Client, cluster: &str) -> Result<Vec<String>> {
     let names = source.texts::<1>(&format!(
-        "SELECT nspname {FUNCTIONS} AND nspname ~ '^conclave_import_[0-9a-f]+$'
+        "SELECT nspname {FUNCTIONS} AND nspname ~ '{IMPORT_NAME}'
         AND obj_description(p.oid, 'pg_proc') = {}",
         literal(cluster)
     ))?;
@@ -141,11 +141,18 @@ pub fn close(
     let disabled = "a table's triggers were disabled meanwhile";
     ensure!(unfenced(source, name, tables)?.is_empty(), Failure::transient(disabled));
 
-    // Whoever locks a table from now on sees the new function. The others are waited for.
+    // Whoever locks a table from now on sees the new function. The others are waited for, and so is
+    // any transaction of this database that has written, since it may have made what nobody sees yet.
     let oids = Vec::from_iter(tables.iter().map(|it| it.oid.to_string())).join(",");
     let writers = format!(
-        "FROM pg_locks WHERE relation = ANY ('{{{oids}}}') AND {IS_HERE}
-        AND mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')"
+        "FROM pg_locks l WHERE (relation = ANY ('{{{oids}}}') AND {IS_HERE}
+            AND mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock')
+        OR locktype = 'transactionid' AND mode = 'ExclusiveLock'
+            AND NOT EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = l.pid
+                AND (usesysid IS NULL OR datname IS DISTINCT FROM current_database()))
+            AND virtualtransaction NOT IN (SELECT virtualtransaction FROM pg_locks
+                JOIN pg_prepared_xacts p ON transaction = transactionid AND mode = 'ExclusiveLock'
+                WHERE p.database <> current_database()))"
     );
     let start = Instant::now();
     let open = source.texts::<1>(&format!("SELECT DISTINCT virtualtransaction {writers}"))?;

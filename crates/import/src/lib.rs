@@ -13,6 +13,7 @@
 //! - Triggers and foreign keys do not exist until the switch, so nothing acts twice.
 //! - The switch commits only after a comparison, and after all that the fenced source has committed.
 //!   All that the check has refused or relied on is looked at again behind the fence (`switch`).
+//!   No request waits there for longer than `switch::LONGEST_DRAIN`, and no dump runs there (`stamp`).
 //!   The fence is opened only by the holder of the source's lock, who knows that it has not.
 //!   The source is told of the switch before the user is, so a cluster that has gone back cannot open it.
 //! - "Switched" and "Done" are said only of a source whose fence has not been touched since (`outcome`).
@@ -38,6 +39,7 @@ mod sequences;
 mod settings;
 mod snapshot;
 mod source;
+mod stamp;
 mod state;
 mod switch;
 
@@ -50,7 +52,7 @@ use conclave_runtime::Bug;
 
 pub use address::Address;
 use catalog::Table;
-use client::{Client, Failure};
+use client::{Client, Failure, PATIENCE};
 use computed::Unverified;
 use follow::Follower;
 use snapshot::{Slot, Snapshot};
@@ -58,8 +60,6 @@ use state::{Lsn, Note, State};
 use switch::Switch;
 
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
-/// How long `pg_dump` waits for a table, while the writers run.
-const DUMP_PATIENCE: Duration = Duration::from_secs(60);
 /// Past this, the keys of the rows that have yet to be verified give way to a new comparison.
 const MOST_UNVERIFIED_BYTES: usize = 256 << 20;
 const WHY_ROWS_DIFFER: &str = "Something else may have written to this cluster, or an ALTER TABLE may have converted the values in the source";
@@ -167,7 +167,7 @@ impl Import {
             check::require_tested_release(&mut source)?;
             let identity = source::identity(&mut source)?;
             let (fingerprint, objects) =
-                (catalog::fingerprint(&mut source)?, dump::read(&self.source, DUMP_PATIENCE)?);
+                (catalog::fingerprint(&mut source)?, dump::read(&self.source)?);
             let differences = check::run(&mut source, &mut target, &objects)?;
             if self.options.check {
                 return Ok(());
@@ -227,7 +227,7 @@ impl Attempt<'_> {
         ensure!(is_ours, "an earlier release has begun this import; {BEGIN_ANEW}");
         let tables = catalog::tables(&mut self.source)?;
         catalog::require_unchanged(&mut self.source, &self.state.fingerprint)?;
-        catalog::require_same(&self.state.dump, &dump::lines(&self.import.source, DUMP_PATIENCE)?)?;
+        catalog::require_same(&self.state.dump, &dump::lines(&self.import.source)?)?;
         let copied = copy::run(self, &tables);
         if !copied.as_ref().is_err_and(Failure::is_transient) {
             // That would be the cause of a failure.
@@ -269,6 +269,15 @@ impl Attempt<'_> {
         self.state.set_phase(&mut self.target, "moving")?;
         self.comparison().tables = outcome?;
         Ok(false)
+    }
+
+    /// From the closing of the fence until the user has been told, each request has a short limit.
+    /// The source keeps that itself, so that its connection is still there to open the fence.
+    fn limit_requests(&mut self, limit: Option<Duration>) -> Result<()> {
+        self.target.set_patience(limit.unwrap_or(PATIENCE));
+        self.source.set_patience(limit.map_or(PATIENCE, |it| it + switch::SHORT_LAG));
+        let limit = limit.unwrap_or_default().as_millis();
+        self.source.query(&format!("SET statement_timeout = {limit}")).map(drop)
     }
 
     fn comparison(&mut self) -> &mut Comparison {

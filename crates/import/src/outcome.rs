@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::client::Failure;
 use crate::sequences::{self, Hold};
+use crate::stamp::Stamp;
 use crate::state::{self, Note};
 use crate::switch::{LONGEST_DRAIN, Switch};
 use crate::{Attempt, catalog, fence, say, source};
@@ -18,19 +19,20 @@ pub fn conclude(attempt: &mut Attempt, switch: Option<Switch>) -> Result<()> {
     if announced.as_ref().is_err_and(Failure::is_transient) {
         return announced.context("the switch has committed");
     }
+    attempt.limit_requests(None)?;
     // Whatever has become of the source, it need not keep its WAL, and the cluster may be in use.
     let finished = finish(attempt);
     announced.and(finished)?;
-    require_fenced(attempt)?;
+    require_fenced(attempt, None)?;
     let name = &attempt.state.name;
     say(format_args!("Done. The source refuses writes until DROP SCHEMA {name} CASCADE."));
     Ok(())
 }
 
 fn announce(attempt: &mut Attempt, switch: Option<Switch>) -> Result<()> {
-    require_fenced(attempt)?;
+    require_fenced(attempt, switch.as_ref().map(|it| &it.stamp))?;
     let (hold, start) = match switch {
-        Some(Switch { mut sequences, start }) => {
+        Some(Switch { mut sequences, start, .. }) => {
             sequences.read()?;
             (Some(sequences), Some(start))
         }
@@ -45,7 +47,8 @@ fn announce(attempt: &mut Attempt, switch: Option<Switch>) -> Result<()> {
     Ok(())
 }
 
-fn require_fenced(attempt: &mut Attempt) -> Result<()> {
+/// The fingerprint can wait for a user's lock, so it is not read while `stamp` holds.
+fn require_fenced(attempt: &mut Attempt, stamp: Option<&Stamp>) -> Result<()> {
     let Attempt { source, target, state, .. } = attempt;
     let proof = state::notes(target, Note::Proof)?.pop().context(
         "an earlier release has made the switch, and has kept no proof that the source has taken no \
@@ -55,7 +58,9 @@ fn require_fenced(attempt: &mut Attempt) -> Result<()> {
     ensure!(is_standby == "f", "the source is a standby. Name its primary");
     let mut changes = catalog::changes(&proof, &fence::proof(source, &state.name)?);
     changes.extend(fence::strange_subscriptions(source, target)?);
-    changes.extend(catalog::changes(&state.fingerprint, &catalog::fingerprint(source)?));
+    if stamp.map(|it| it.changes(source)).transpose()?.is_none_or(|it| !it.is_empty()) {
+        changes.extend(catalog::changes(&state.fingerprint, &catalog::fingerprint(source)?));
+    }
     if changes.is_empty() { Ok(()) } else { Err(gone_on(&changes.join(", "))) }
 }
 

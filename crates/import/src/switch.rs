@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use conclave_runtime::Bug;
 
 use crate::catalog::{self, Table};
-use crate::client::{Client, Failure, PATIENCE};
+use crate::client::{Client, Failure};
 use crate::follow::Follower;
 use crate::sequences::{self, Hold};
+use crate::stamp::Stamp;
 use crate::state::{Note, State};
 use crate::{Attempt, BEGIN_ANEW, check, dump, fence, planted, source, state};
 
@@ -21,6 +22,8 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 /// A switch that has just committed.
 pub struct Switch {
     pub sequences: Hold,
+    /// Of the schema that was proved to be the cluster's.
+    pub stamp: Stamp,
     /// When the writers were stopped.
     pub start: Instant,
 }
@@ -33,6 +36,10 @@ pub fn run(attempt: &mut Attempt, follower: &mut Follower, tables: &[Table]) -> 
     second.set_patience(LONGEST_DRAIN);
     // No writer is stopped for what can be seen beforehand.
     check::again(&mut second, &mut attempt.target, &name)?;
+    follower.rest();
+    let stamp = Stamp::take(&mut attempt.source)?;
+    catalog::require_same(&attempt.state.dump, &dump::lines(&attempt.import.source)?)?;
+    catalog::require_unchanged(&mut attempt.source, &attempt.state.fingerprint)?;
     loop {
         let start = Instant::now();
         follower.catch_up(attempt)?;
@@ -41,9 +48,9 @@ pub fn run(attempt: &mut Attempt, follower: &mut Follower, tables: &[Table]) -> 
             break;
         }
     }
+    attempt.limit_requests(Some(LONGEST_DRAIN))?;
     let start = Instant::now();
-    attempt.target.set_patience(LONGEST_DRAIN);
-    let mut outcome = prepare(attempt, second, follower, tables, &late);
+    let mut outcome = prepare(attempt, second, follower, tables, &late, &stamp);
     if outcome.is_ok() {
         let committed = commit(attempt).context("the source's writers stay stopped meanwhile")?;
         outcome = committed.and(outcome);
@@ -54,15 +61,15 @@ pub fn run(attempt: &mut Attempt, follower: &mut Follower, tables: &[Table]) -> 
             eprintln!("The source's writers may be stopped until this command goes on: {error:#}");
         }
     })?;
-    attempt.target.set_patience(PATIENCE);
     attempt.state.phase = "switched".into();
-    Ok(Switch { sequences, start })
+    Ok(Switch { sequences, stamp, start })
 }
 
 /// After the inner error the switch has not committed, and never will. After the outer it may have.
 fn commit(attempt: &mut Attempt) -> Result<Result<()>> {
     let Err(error) = attempt.target.query("COMMIT") else { return Ok(Ok(())) };
     attempt.target = Client::connect(&attempt.import.target)?;
+    attempt.target.set_patience(LONGEST_DRAIN);
     attempt.state = State::claim(&mut attempt.target, &attempt.import.owner)?;
     Ok(if attempt.state.phase == "moving" { Err(error) } else { Ok(()) })
 }
@@ -74,6 +81,7 @@ fn prepare(
     follower: &mut Follower,
     tables: &[Table],
     late: &[String],
+    stamp: &Stamp,
 ) -> Result<Hold> {
     let (deadline, name) = (Instant::now() + LONGEST_DRAIN, attempt.state.name.clone());
     let proof = if planted(Bug("ImportLeavesWriters")) {
@@ -81,8 +89,6 @@ fn prepare(
     } else {
         fence::close(&mut attempt.source, &name, tables, deadline)?
     };
-    let address = attempt.import.source.clone();
-    let dump = std::thread::Builder::new().spawn(move || dump::lines(&address, LONGEST_DRAIN))?;
     // This connection's commits wait for the standbys that the source's own do, so those have the fence.
     let end =
         source::mark(&mut second).context("a synchronous standby of the source may be away")?;
@@ -101,9 +107,9 @@ fn prepare(
     state::note_lines(target, Note::Sequences, readings.iter().map(sequences::line))?;
     late.iter().try_for_each(|sql| target.query(sql).map(drop))?;
 
-    let Ok(dump) = dump.join() else { bail!("the schema could not be read") };
-    catalog::require_same(&state.dump, &dump?)?;
-    catalog::require_unchanged(source, &state.fingerprint)?;
+    // The next attempt's dump tells whether that matters.
+    let touched = stamp.changes(source)?.join(", ");
+    ensure!(touched.is_empty(), Failure::transient(format!("DDL has changed {touched} meanwhile")));
     let is_compared =
         progress.comparison.as_ref().map(|it| &it.versions) == Some(&catalog::versions(source)?);
     let altered = "a column, a publication or a subscription was altered since the comparison";

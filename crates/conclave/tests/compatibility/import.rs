@@ -408,17 +408,17 @@ fn a_table_whose_triggers_are_disabled_during_the_switch_is_fenced_again() {
     let it = Move::new(false, SMALL);
     // It undoes the first trigger that the fence gets, as a job of an owner could.
     it.there(
-        "CREATE SCHEMA conclave_import_test; CREATE SEQUENCE conclave_import_test.turns;
-        CREATE FUNCTION conclave_import_test.disable() RETURNS event_trigger LANGUAGE plpgsql AS $$
-        BEGIN IF nextval('conclave_import_test.turns') = 1 THEN ALTER TABLE public.t DISABLE TRIGGER USER; END IF; END $$",
+        "CREATE SCHEMA conclave_import_0000000000000000; CREATE SEQUENCE conclave_import_0000000000000000.turns;
+        CREATE FUNCTION conclave_import_0000000000000000.disable() RETURNS event_trigger LANGUAGE plpgsql AS $$
+        BEGIN IF nextval('conclave_import_0000000000000000.turns') = 1 THEN ALTER TABLE public.t DISABLE TRIGGER USER; END IF; END $$",
     );
     drop(it.follow());
     it.there(
-        "CREATE EVENT TRIGGER conclave_import_test ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
-        EXECUTE FUNCTION conclave_import_test.disable()",
+        "CREATE EVENT TRIGGER conclave_import_0000000000000000 ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+        EXECUTE FUNCTION conclave_import_0000000000000000.disable()",
     );
     it.switch();
-    assert_eq!(it.there("SELECT is_called FROM conclave_import_test.turns"), "t");
+    assert_eq!(it.there("SELECT is_called FROM conclave_import_0000000000000000.turns"), "t");
     let refusal = it.try_there("INSERT INTO t VALUES (3)").unwrap_err();
     assert!(refusal.contains("this database has moved"), "{refusal}");
 }

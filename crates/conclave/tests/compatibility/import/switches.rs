@@ -190,3 +190,96 @@ fn checks_in_local_time_hold_and_an_identity_index_goes_back() {
     it.await_back();
     assert!(it.switch().contains("Switched already"));
 }
+
+#[test]
+fn what_no_dump_shows_is_refused_or_copied() {
+    let it = Move::new(
+        false,
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY REFERENCES a, u int);
+        ALTER TABLE a DISABLE TRIGGER ALL; CREATE UNIQUE INDEX once ON b (u);
+        UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'once'::regclass;
+        CREATE TABLE member (id int PRIMARY KEY); ALTER EXTENSION plpgsql ADD TABLE member;
+        CREATE VIEW shown AS SELECT 1 one; ALTER EXTENSION plpgsql ADD VIEW shown;
+        CREATE TABLE information_schema.hidden (id int PRIMARY KEY);
+        CREATE SCHEMA conclave_import_notes; CREATE TABLE conclave_import_notes.t (id serial PRIMARY KEY);
+        INSERT INTO conclave_import_notes.t DEFAULT VALUES;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER conclave_import_mine AFTER INSERT ON b EXECUTE FUNCTION f()",
+    );
+    let output = it.fails(&["--switch"], "nothing was copied");
+    for line in [
+        "Refused: the triggers that enforce the constraint b_id_fkey are disabled on public.a",
+        "Refused: the unique index public.once is enforced but invalid",
+        "Refused: public.member belongs to the extension plpgsql",
+        "Refused: information_schema.hidden is in a schema of the system",
+        "Differs: the view public.shown was added to the extension plpgsql",
+    ] {
+        assert!(output.contains(line), "{line}");
+    }
+    it.there(
+        "ALTER TABLE a ENABLE TRIGGER ALL; REINDEX INDEX once; ALTER EXTENSION plpgsql DROP TABLE member;
+        ALTER TABLE information_schema.hidden SET SCHEMA public",
+    );
+    it.oracle.crash_into("-c quote_all_identifiers=on");
+    it.switch();
+    it.assert_equal();
+    assert_eq!(it.here("SELECT tgname FROM pg_trigger"), "conclave_import_mine");
+}
+
+#[test]
+fn a_table_that_is_made_across_the_switch_never_commits() {
+    let it = Move::new(false, GATE);
+    it.there("CREATE DATABASE other");
+    let (mut switching, gate) = it.compare_and_wait();
+    let mut job = it.oracle.connect();
+    assert!(!job.query("BEGIN; CREATE TABLE day_end AS SELECT 1 id").is_error());
+    let other = it.oracle.url() + "?dbname=other";
+    let _stranger = it.spawn(Command::new("psql").args([
+        &other,
+        "-c",
+        "CREATE TABLE t (); SELECT pg_sleep(900)",
+    ]));
+    let writing = || {
+        it.there("SELECT datname FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND backend_type = 'client backend'")
+    };
+    it.cluster.await_until("both write", || writing().contains("other").then_some(()));
+    drop(gate);
+    it.await_end(&mut switching, 0, "Done.");
+    assert_eq!(writing(), "other");
+}
+
+/// The DDL comes after the last dump, while the switch waits for the cluster.
+#[test]
+fn ddl_behind_the_fence_stops_the_switch_and_temporary_tables_do_not() {
+    let touch = |sql: &str| {
+        let it = Move::new(false, &format!("{SMALL} {LATE}"));
+        drop(it.follow());
+        let mut open = Peer::log_in(&it.cluster, 2);
+        assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
+        let mut switching = it.start(&["--switch"]);
+        let is_held = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'conclave import'
+            AND state = 'idle in transaction' AND EXISTS (SELECT FROM pg_event_trigger)";
+        it.cluster.await_until("it is fenced", || (it.there(is_held) == "1").then_some(()));
+        let mut session = it.oracle.connect();
+        assert!(!session.query(sql).is_error());
+        drop(open);
+        (switching.child.wait().unwrap().code(), switching.output())
+    };
+    let (code, output) = touch("COMMENT ON TABLE t IS 'late'");
+    assert!(code == Some(1) && output.contains("the comment TABLE t"));
+    let (code, output) = touch(
+        "CREATE TEMP TABLE x (id serial PRIMARY KEY, v text DEFAULT '' CHECK (v <> 'a'));
+        CREATE TEMP VIEW y AS TABLE x; ANALYZE t",
+    );
+    assert!(code == Some(0) && !output.contains("DDL has changed"));
+}
+
+#[test]
+#[should_panic(expected = "the sides differ")]
+fn known_issue_a_write_to_the_cluster_after_the_comparison_passes_the_switch() {
+    let it = Move::new(false, &format!("{SMALL} {GATE}"));
+    let (mut switching, gate) = it.compare_and_wait();
+    drop((it.try_here("DELETE FROM t WHERE id = 1"), gate));
+    let has_switched = switching.child.wait().unwrap().success();
+    assert!(!has_switched || it.differing('r', "*").is_empty(), "the sides differ");
+}
