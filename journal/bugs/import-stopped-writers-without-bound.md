@@ -8,7 +8,7 @@ With a source 20 ms away that had 200 views and 200 functions, a switch took 10.
 **Fix.** The dump runs before the fence closes, and one request behind it proves that no catalog has changed since: see [1332](../decisions/1332-a-stamp-of-the-catalogs.md).
 From the fence's closing until "Switched", each request to either side has 4 s. A connection whose wait has run out refuses further use, since its next answer might be an old one.
 
-**Tests.** `no_dump_runs_while_the_writers_are_stopped`, `ddl_behind_the_fence_stops_the_switch_and_temporary_tables_do_not`.
+**Tests.** `no_dump_runs_while_the_writers_are_stopped`, `ddl_after_the_last_dump_stops_the_switch_and_passing_changes_do_not`, `ddl_while_the_switch_commits_is_named`.
 
 **Cost.** Any lasting DDL between the last dump and the switch, or a new role, costs another attempt, even if no dump shows it.
 

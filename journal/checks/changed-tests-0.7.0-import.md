@@ -8,6 +8,7 @@
 
 A developer who did not write these changes has read them, and finds the test as strict as before. Only the event trigger's name differs.
 The test still proves that it has fired, and still fails if the switch goes on with the disabled trigger, since the last insert would then succeed. The steps in the helpers are those that were removed.
+`the_source_forgets_its_wal_and_can_stop_beside_a_paused_command`, which is new in this release, was also changed, to pause the command only while it streams. That makes it stricter.
 
 ## A later change, which that developer wrote
 

@@ -15,6 +15,7 @@ The source lists its catalogs itself, and one that the code does not know counts
 `pg_class` is stamped by its contents, since `TRUNCATE` gives its rows new versions. Catalogs that the role may not read are left out: of those a dump shows only user mappings, whose servers Conclave refuses.
 
 A changed stamp opens the fence, and the next attempt's dump names the object, if one differs.
+A test then showed that DDL can still come between that look and the commit. So "Done" needs the stamp to hold yet, or else another dump, which runs after "Switched".
 
 The limit behind the fence is for each request, and not for all together. Each foreign key and trigger is one request, so one limit for all could keep a large schema from ever switching.
 

@@ -6,15 +6,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
-use crate::client::Failure;
+use crate::client::{Client, Failure};
 use crate::sequences::{self, Hold};
 use crate::stamp::Stamp;
 use crate::state::{self, Note};
 use crate::switch::{LONGEST_DRAIN, Switch};
-use crate::{Attempt, catalog, fence, say, source};
+use crate::{Attempt, catalog, dump, fence, say, source};
 
 /// `switch` is none if an earlier attempt has made it.
 pub fn conclude(attempt: &mut Attempt, switch: Option<Switch>) -> Result<()> {
+    let stamp = switch.as_ref().map(|it| it.stamp.clone());
     let announced = if attempt.progress.is_announced { Ok(()) } else { announce(attempt, switch) };
     if announced.as_ref().is_err_and(Failure::is_transient) {
         return announced.context("the switch has committed");
@@ -23,7 +24,12 @@ pub fn conclude(attempt: &mut Attempt, switch: Option<Switch>) -> Result<()> {
     // Whatever has become of the source, it need not keep its WAL, and the cluster may be in use.
     let finished = finish(attempt);
     announced.and(finished)?;
-    require_fenced(attempt, None)?;
+    require_fenced(attempt, stamp.as_ref())?;
+    // DDL may have come while the switch committed, and only a dump shows all of it.
+    if !holds(stamp.as_ref(), &mut attempt.source)? {
+        let changes = catalog::changes(&attempt.state.dump, &dump::lines(&attempt.import.source)?);
+        ensure!(changes.is_empty(), gone_on(&changes.join(", ")));
+    }
     let name = &attempt.state.name;
     say(format_args!("Done. The source refuses writes until DROP SCHEMA {name} CASCADE."));
     Ok(())
@@ -58,10 +64,14 @@ fn require_fenced(attempt: &mut Attempt, stamp: Option<&Stamp>) -> Result<()> {
     ensure!(is_standby == "f", "the source is a standby. Name its primary");
     let mut changes = catalog::changes(&proof, &fence::proof(source, &state.name)?);
     changes.extend(fence::strange_subscriptions(source, target)?);
-    if stamp.map(|it| it.changes(source)).transpose()?.is_none_or(|it| !it.is_empty()) {
+    if !holds(stamp, source)? {
         changes.extend(catalog::changes(&state.fingerprint, &catalog::fingerprint(source)?));
     }
     if changes.is_empty() { Ok(()) } else { Err(gone_on(&changes.join(", "))) }
+}
+
+fn holds(stamp: Option<&Stamp>, source: &mut Client) -> Result<bool> {
+    stamp.map_or(Ok(false), |it| Ok(it.changes(source)?.is_empty()))
 }
 
 fn gone_on(changes: &str) -> anyhow::Error {

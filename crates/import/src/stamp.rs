@@ -15,8 +15,10 @@ const RELATION: &str =
     "ROW(oid, relname, relnamespace, reloftype, relowner, relpersistence, relkind,
     relrowsecurity, relforcerowsecurity, relreplident, relispartition, relacl, reloptions)";
 
-/// The versions of the rows of every catalog of the source, but for its statistics, its temporary
-/// objects and the import's own. The source lists its catalogs itself, so that none is forgotten.
+/// The versions of the rows of every catalog of the source, but for what the dump leaves out:
+/// statistics, replication, temporary objects and the import's own.
+/// The source lists its catalogs itself, so that none is forgotten.
+#[derive(Clone)]
 pub struct Stamp {
     parts: String,
     lines: String,
@@ -29,7 +31,7 @@ impl Stamp {
                 min(attname::text) FILTER (WHERE attname = ANY ({OF_RELATION}))
             FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
             WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind = 'r' AND NOT relisshared
-            AND relname ~ '^pg_[a-z_]+$' AND relname !~ '^pg_(largeobject|statistic(_ext_data)?$)'
+            AND relname ~ '^pg_[a-z_]+$' AND relname !~ '^pg_(largeobject|publication|subscription|statistic(_ext_data)?$)'
             AND has_table_privilege(c.oid, 'SELECT') GROUP BY relname"
         ))?;
         let schemas = format!(
@@ -51,6 +53,9 @@ impl Stamp {
             let condition = match name.as_str() {
                 "pg_namespace" => format!("oid NOT IN ({schemas})"),
                 "pg_event_trigger" => format!("evtname !~ '{IMPORT_NAME}'"),
+                "pg_description" => {
+                    format!("classoid <> 'pg_namespace'::regclass OR objoid NOT IN ({schemas})")
+                }
                 // Members of extensions, and owners of sequences. All else changes with its object.
                 "pg_depend" => format!(
                     "deptype IN ('e', 'x') OR classid = 'pg_class'::regclass AND {}",

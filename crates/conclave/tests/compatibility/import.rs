@@ -5,6 +5,7 @@ mod source;
 mod switches;
 
 use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
@@ -100,6 +101,18 @@ impl Move {
         let mut command =
             self.cluster.command(["import", "--range=1", "--from", &self.oracle.url()]);
         self.spawn(command.args(flags).envs(self.bug.map(|bug| (Bug::VARIABLE, bug.0))))
+    }
+
+    /// Starts a switch that runs the shell's `script` after each dump, with psql pointed at the source.
+    fn switch_with_dumps_that_run(&self, script: &str) -> Running {
+        let (directory, path) = (self.cluster.directory(), std::env::var("PATH").unwrap());
+        let wrapper = directory.join("pg_dump");
+        let dump = format!("PATH='{path}' pg_dump \"$@\" || exit; cd '{}'", directory.display());
+        std::fs::write(&wrapper, format!("#!/bin/sh\n{dump}\n{script}")).unwrap();
+        std::fs::set_permissions(&wrapper, PermissionsExt::from_mode(0o755)).unwrap();
+        let mut command =
+            self.cluster.command(["import", "--switch", "--from", &self.oracle.url()]);
+        self.spawn(command.env("PATH", format!("{}:{path}", directory.display())))
     }
 
     fn await_line(&self, running: &mut Running, line: &str) {

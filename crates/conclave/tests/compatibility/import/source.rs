@@ -116,23 +116,13 @@ fn it_can_be_abandoned_without_the_cluster_unless_it_may_have_switched() {
     assert!(it.try_there("DELETE FROM t").is_err());
 }
 
-/// Each dump first tries a write, after the pause that a distant source would cost it.
+/// Each dump tries a write, after the pause that a distant source would cost it.
 #[test]
 fn no_dump_runs_while_the_writers_are_stopped() {
-    use std::os::unix::fs::PermissionsExt;
     let it = Move::new(false, SMALL);
-    let (directory, path) = (it.cluster.directory(), std::env::var("PATH").unwrap());
-    let (wrapper, log) = (directory.join("pg_dump"), directory.join("writes"));
-    let script = format!(
-        "#!/bin/sh\nsleep 1; psql -XAtc 'UPDATE public.t SET v = v' >> '{}' 2>&1\nPATH='{path}' exec pg_dump \"$@\"",
-        log.display()
-    );
-    std::fs::write(&wrapper, script).unwrap();
-    std::fs::set_permissions(&wrapper, PermissionsExt::from_mode(0o755)).unwrap();
-    let mut command = it.cluster.command(["import", "--switch", "--from", &it.oracle.url()]);
-    command.env("PATH", format!("{}:{path}", directory.display()));
-    it.await_end(&mut it.spawn(&mut command), 0, "Done.");
-    let writes = std::fs::read_to_string(log).unwrap();
+    let write = "sleep 1; psql -XAtc 'UPDATE public.t SET v = v' >> writes 2>&1; true";
+    it.await_end(&mut it.switch_with_dumps_that_run(write), 0, "Done.");
+    let writes = std::fs::read_to_string(it.cluster.directory().join("writes")).unwrap();
     assert!(writes.lines().count() >= 3 && writes.lines().all(|it| it == "UPDATE 2"), "{writes}");
 }
 

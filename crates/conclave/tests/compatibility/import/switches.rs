@@ -248,30 +248,50 @@ fn a_table_that_is_made_across_the_switch_never_commits() {
     assert_eq!(writing(), "other");
 }
 
-/// The DDL comes after the last dump, while the switch waits for the cluster.
 #[test]
-fn ddl_behind_the_fence_stops_the_switch_and_temporary_tables_do_not() {
-    let touch = |sql: &str| {
-        let it = Move::new(false, &format!("{SMALL} {LATE}"));
-        drop(it.follow());
-        let mut open = Peer::log_in(&it.cluster, 2);
-        assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
-        let mut switching = it.start(&["--switch"]);
-        let is_held = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'conclave import'
-            AND state = 'idle in transaction' AND EXISTS (SELECT FROM pg_event_trigger)";
-        it.cluster.await_until("it is fenced", || (it.there(is_held) == "1").then_some(()));
+fn ddl_after_the_last_dump_stops_the_switch_and_passing_changes_do_not() {
+    let run_after_the_dump = |sql: &str| {
+        let it =
+            Move::new(false, &format!("{SMALL} CREATE TABLE s (id serial PRIMARY KEY, v text)"));
+        let mut switching = it.switch_with_dumps_that_run(
+            "[ \"$(psql -XAtc 'SELECT count(*) FROM pg_trigger')\" = 0 ] && exit; touch dumped
+            for _ in $(seq 600); do [ -e go ] && exit; sleep 0.1; done",
+        );
+        let file = |name| it.cluster.directory().join(name);
+        it.cluster.await_until("it has dumped", || file("dumped").exists().then_some(()));
         let mut session = it.oracle.connect();
         assert!(!session.query(sql).is_error());
-        drop(open);
+        File::create(file("go")).unwrap();
         (switching.child.wait().unwrap().code(), switching.output())
     };
-    let (code, output) = touch("COMMENT ON TABLE t IS 'late'");
-    assert!(code == Some(1) && output.contains("the comment TABLE t"));
-    let (code, output) = touch(
+    for (ddl, cause) in [
+        ("COMMENT ON TABLE t IS 'late'", "the comment TABLE t"),
+        ("ALTER TABLE t SET (fillfactor = 50)", "the table t"),
+        ("ALTER SEQUENCE s_id_seq OWNED BY NONE", "the sequence owned by s_id_seq"),
+    ] {
+        let (code, output) = run_after_the_dump(ddl);
+        assert!(code == Some(1) && output.contains(cause) && !output.contains("Switched"));
+    }
+    let (code, output) = run_after_the_dump(
         "CREATE TEMP TABLE x (id serial PRIMARY KEY, v text DEFAULT '' CHECK (v <> 'a'));
-        CREATE TEMP VIEW y AS TABLE x; ANALYZE t",
+        CREATE TEMP VIEW y AS TABLE x; ANALYZE t; TRUNCATE s RESTART IDENTITY",
     );
     assert!(code == Some(0) && !output.contains("DDL has changed"));
+}
+
+#[test]
+fn ddl_while_the_switch_commits_is_named() {
+    let it = Move::new(false, &format!("{SMALL} {LATE}"));
+    drop(it.follow());
+    let mut open = Peer::log_in(&it.cluster, 2);
+    assert!(!open.query("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").is_error());
+    let mut switching = it.start(&["--switch"]);
+    let is_held = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'conclave import'
+        AND state = 'idle in transaction' AND EXISTS (SELECT FROM pg_event_trigger)";
+    it.cluster.await_until("it is fenced", || (it.there(is_held) == "1").then_some(()));
+    it.there("COMMENT ON TABLE t IS 'late'");
+    drop(open);
+    it.await_end(&mut switching, 1, "the comment TABLE t");
 }
 
 #[test]
