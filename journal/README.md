@@ -1176,6 +1176,12 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A snapshot missed a table, and `LOCK` found a dropped one](bugs/names-of-an-old-catalog.md)
 - [Noted locks had the wrong timeout](bugs/noted-locks-had-the-wrong-timeout.md)
 - [A second cycle failed an open transaction](bugs/a-second-cycle-failed-an-open-transaction.md)
+- [A `Parse` let a cursor show a later commit](bugs/a-parse-let-a-cursor-show-a-later-commit.md)
+- [Renumbered rows committed under each other's keys](bugs/moved-keys-traded-places.md)
+- [A hub of 0.6.0 committed other rows for a new instance](bugs/an-old-hub-committed-other-rows.md)
+- [A run that met no conflict spent the timeout](bugs/a-rerun-spent-the-timeout.md)
+- [Two releases disagreed on an undone deferral](bugs/releases-disagreed-on-an-undone-deferral.md)
+- [A new column was taken for a missing table or type](bugs/a-new-column-was-taken-for-a-missing-table.md)
 - [Changed tests of 0.7.0: replays](checks/changed-tests-0.7.0-replays.md)
 - [The audit of 0.6.0](checks/audit-of-0.6.0.md)
 - [Changed tests of 0.6.0: the audit](checks/changed-tests-0.6.0-audit.md)

@@ -12,3 +12,6 @@
 
 **Cost.** A transaction that inserts a serial row and then moves the sequence on is retried if others have drawn in between, or gets 40001 if the insert has been answered.
 A default's first draw reads the monotonic clock. Stored rows are no longer searched for drawn values.
+
+An independent test of the first fix found two more cases, which this one covers: a block of one set the sequence back, and a stored draw under an advisory lock guarded nothing.
+Their tests are `a_block_of_one_does_not_set_the_sequence_back` and `a_stored_draw_under_an_advisory_lock_reserves_no_value_of_another`.

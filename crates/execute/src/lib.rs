@@ -70,6 +70,7 @@
 //!   - *Sleeps and timeouts* belong to a step's first answer, and a replay has neither. A role's run under
 //!     an overseen hold does not sleep again either, unless it has read the clock (`locks::oversight`).
 //!     All runs before that answer share one timeout, and their number is bounded (`replay::spending`).
+//!     The timeout begins anew only for a run that has to sum its writes or to time its steps.
 //!     A run that one step ends by its own doing is charged to no other.
 //!
 //!   All that no rollback undoes passes one gate (`replay::outside`). Its request then gets 08007 in place of 57P03 or 57P01.

@@ -284,9 +284,16 @@ impl RowWriter<'_, '_> {
         }
         let typed = new.map(|row| self.executor.check_row(table, row)).transpose()?;
         old.zip(new).map(|(old, new)| table.check_same_age(old, new)).transpose()?;
-        let is_deferred = self.executor.locking().defers_lock(self.returns_rows)
-            && (old.is_some() || self.executor.defers_inserts());
+        let may_defer = self.executor.locking().defers_lock(self.returns_rows);
+        let is_deferred = may_defer && (old.is_some() || self.executor.defers_inserts());
         self.executor.work.note_row(table, (old, new), is_deferred);
+        if may_defer
+            && !is_deferred
+            && new.is_some()
+            && self.executor.work.would_defer_inserts_but_for_rollbacks()
+        {
+            self.executor.work.note_insert_after_undone_deferral(table, new);
+        }
         if new.is_some() {
             self.executor.work.insist_on_change_log();
         }

@@ -13,6 +13,13 @@ use crate::work::Work;
 
 #[derive(Default)]
 pub(crate) struct Deferral {
+    standing: Basis,
+    /// With what has been rolled back. Release 0.6 goes by this, and so must the sum that is compared with its own.
+    ever: Basis,
+}
+
+#[derive(Default)]
+struct Basis {
     /// Those with deferred changes, by the trees of their rows.
     tables: SmallVec<[TreeId; 2]>,
     /// The last statement that rests on one.
@@ -22,14 +29,34 @@ pub(crate) struct Deferral {
 #[derive(Clone, Copy)]
 pub(crate) struct DeferralMark(usize, Option<u32>);
 
+impl Basis {
+    fn note_row(&mut self, table: TreeId, statement: u32) {
+        self.statement = Some(statement);
+        if !self.tables.contains(&table) {
+            self.tables.push(table);
+        }
+    }
+
+    fn note_uses(&mut self, uses: &Uses, statement: u32) {
+        if uses.tables.iter().any(|it| self.tables.contains(&it.storage_id())) {
+            self.statement = Some(statement);
+        }
+    }
+}
+
 impl Deferral {
+    fn note_row(&mut self, table: TreeId, statement: u32) {
+        self.standing.note_row(table, statement);
+        self.ever.note_row(table, statement);
+    }
+
     pub fn mark(&self) -> DeferralMark {
-        DeferralMark(self.tables.len(), self.statement)
+        DeferralMark(self.standing.tables.len(), self.standing.statement)
     }
 
     pub fn roll_back_to(&mut self, DeferralMark(tables, statement): DeferralMark) {
-        self.tables.truncate(tables);
-        self.statement = statement;
+        self.standing.tables.truncate(tables);
+        self.standing.statement = statement;
     }
 }
 
@@ -46,11 +73,7 @@ impl Work {
     /// For a row of that table whose change has been deferred.
     pub(crate) fn note_deferred_row(&mut self, table: TreeId) {
         if self.sums_writes() && self.attempt.configuration.defers_inserts() {
-            let deferral = &mut self.attempt.effects.deferral;
-            deferral.statement = Some(self.attempt.statement);
-            if !deferral.tables.contains(&table) {
-                deferral.tables.push(table);
-            }
+            self.attempt.effects.deferral.note_row(table, self.attempt.statement);
         }
     }
 
@@ -58,11 +81,16 @@ impl Work {
     #[inline]
     pub(crate) fn note_uses_for_deferral(&mut self, uses: &Uses) {
         let deferral = &mut self.attempt.effects.deferral;
-        if !deferral.tables.is_empty()
-            && uses.tables.iter().any(|it| deferral.tables.contains(&it.storage_id()))
-        {
-            deferral.statement = Some(self.attempt.statement);
+        if !deferral.ever.tables.is_empty() {
+            deferral.standing.note_uses(uses, self.attempt.statement);
+            deferral.ever.note_uses(uses, self.attempt.statement);
         }
+    }
+
+    #[inline]
+    pub(crate) fn would_defer_inserts_but_for_rollbacks(&self) -> bool {
+        self.attempt.effects.deferral.ever.statement == Some(self.attempt.statement)
+            && self.attempt.configuration.defers_inserts()
     }
 }
 
@@ -75,7 +103,22 @@ impl Executor<'_> {
             it == attempt.statement
                 || self.engine.runtime().planted(Bug("AllLaterInsertsAreDeferred"))
         };
-        attempt.effects.deferral.statement.is_some_and(is_now)
+        attempt.effects.deferral.standing.statement.is_some_and(is_now)
             && attempt.configuration.defers_inserts()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rollback_leaves_what_release_0_6_goes_by() {
+        let mut deferral = Deferral::default();
+        let mark = deferral.mark();
+        deferral.note_row(TreeId::ROOT, 7);
+        deferral.roll_back_to(mark);
+        assert_eq!((deferral.standing.tables.len(), deferral.standing.statement), (0, None));
+        assert_eq!((deferral.ever.tables.len(), deferral.ever.statement), (1, Some(7)));
     }
 }

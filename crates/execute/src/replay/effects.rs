@@ -63,8 +63,8 @@ impl Work {
     }
 
     /// For a replay that has come to the new steps. What the answered ones write must not have changed unseen.
-    /// The new ones may be such that they `only_end` the transaction.
-    pub fn end_replay(&mut self, only_end: bool) -> Flow<()> {
+    /// Even if the new ones `read_nothing`, later requests may.
+    pub fn end_replay(&mut self, read_nothing: bool) -> Flow<()> {
         self.transaction.notes_mut().pass_over_undone();
         self.exempt_replay_from_anchor();
         if !self.answers.is_replaying() {
@@ -72,7 +72,7 @@ impl Work {
         }
         let has_duties =
             !self.attempt.deferred.is_empty() || self.attempt.portals.iter().any(|it| it.is_held);
-        self.require_answered_writes(!only_end || has_duties)
+        self.require_answered_writes(!read_nothing || self.request.is_interactive || has_duties)
     }
 
     pub fn before_step(&self) -> BeforeStep {

@@ -30,8 +30,20 @@ fn mentions(text: &str, name: &str) -> bool {
         })
 }
 
-/// Whether the object or one of its columns has a name that is `meant`, and that it lacks in the `earlier` catalog.
-fn has_new_name(object: &Object, earlier: &Catalog, is_meant: impl Fn(&str) -> bool) -> bool {
+/// A text that has the missing name.
+#[derive(Clone, Copy)]
+struct Missing<'a> {
+    text: &'a str,
+    is_column: bool,
+}
+
+/// Whether the object has a name that is `meant`, and that it lacks in the `earlier` catalog. Its columns may count too.
+fn has_new_name(
+    object: &Object,
+    earlier: &Catalog,
+    with_columns: bool,
+    is_meant: impl Fn(&str) -> bool,
+) -> bool {
     let old = || earlier.object(&object.key());
     if is_temporary(schema_name(object.name())) {
         return false;
@@ -42,7 +54,7 @@ fn has_new_name(object: &Object, earlier: &Catalog, is_meant: impl Fn(&str) -> b
     }
     let Object::Table(table) = object else { return false };
     let is_new = |name| matches!(old(), Some(Object::Table(old)) if old.column(name).is_err());
-    table.live_columns().any(|(_, it)| is_meant(&it.name) && is_new(&it.name))
+    with_columns && table.live_columns().any(|(_, it)| is_meant(&it.name) && is_new(&it.name))
 }
 
 impl Work {
@@ -68,7 +80,12 @@ impl Work {
             && matches!(self.promise(), Promise::Serial | Promise::Snapshot)
     }
 
-    async fn require_name_still_missing(&mut self, engine: &Engine, text: &str) -> Flow<()> {
+    async fn require_name_still_missing(
+        &mut self,
+        engine: &Engine,
+        missing: Missing<'_>,
+    ) -> Flow<()> {
+        let Missing { text, is_column } = missing;
         let own = match &self.bulk_transaction {
             Some(bulk_transaction) => &bulk_transaction.base,
             // It may have dropped that itself. Any other change of schema has it run again.
@@ -78,7 +95,7 @@ impl Work {
         let (latest, folded) = (engine.current_catalog().await?, text.to_ascii_lowercase());
         let is_meant = |name: &str| mentions(text, name) || mentions(&folded, name);
         if latest.version == own.version
-            || !latest.objects().any(|it| has_new_name(it, own, is_meant))
+            || !latest.objects().any(|it| has_new_name(it, own, is_column, is_meant))
         {
             return Ok(());
         } else if self.promise() == Promise::Serial {
@@ -93,18 +110,25 @@ impl Executor<'_> {
     /// Must precede the use of an error, by the client or by a handler.
     pub async fn doubt_catalog_for(&mut self, error: &SqlError) -> Flow<()> {
         if STATES.contains(&error.state) {
-            self.doubt_catalog(&error.message).await
+            // The first word only tells the kind of thing.
+            let text = error.message.trim_start_matches(|it: char| it.is_ascii_lowercase());
+            let is_column = error.state == SqlState::UNDEFINED_COLUMN;
+            self.doubt_missing(Missing { text, is_column }).await
         } else {
             Ok(())
         }
     }
 
-    /// The same for any answer that the name in `text` is missing.
+    /// The same for any answer that the object which `text` names is missing.
     pub(crate) async fn doubt_catalog(&mut self, text: &str) -> Flow<()> {
+        self.doubt_missing(Missing { text, is_column: false }).await
+    }
+
+    async fn doubt_missing(&mut self, missing: Missing<'_>) -> Flow<()> {
         // That bug would otherwise be made good here.
         let is_blind = || self.engine.runtime().planted(Bug("FirstQueryKeepsEarlyReads"));
         if self.work.keeps_old_catalog() && !is_blind() {
-            Box::pin(self.work.require_name_still_missing(self.engine, text)).await?;
+            Box::pin(self.work.require_name_still_missing(self.engine, missing)).await?;
         }
         // Once is enough for a step.
         match std::mem::take(&mut self.may_have_old_catalog) {

@@ -59,6 +59,12 @@ impl Spending {
         }
     }
 
+    /// For a run that has met no conflict, and is repeated in another manner. That happens thrice in a request at most.
+    pub fn forgive_all_steps(&mut self) {
+        self.by_step.clear();
+        self.running = None;
+    }
+
     /// Charges the step for the time until the next statement begins, in this run or the next. Returns what it
     /// has had so far.
     pub fn begin_step(&mut self, step: usize, now: Instant) -> Duration {

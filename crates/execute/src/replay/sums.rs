@@ -18,6 +18,8 @@ use crate::answers::Hasher;
 #[derive(Clone, Copy, Default)]
 pub struct RowSums {
     sum: u64,
+    /// The whole rows that have got other keys. Rows that pass through the same key could otherwise trade places.
+    moved: u64,
     images: u64,
     /// The table's bit, if rows have been deleted, and if rows have been inserted or updated.
     emptied: u64,
@@ -77,11 +79,16 @@ impl RowSums {
         let bit = 1 << (rustc_hash::FxBuildHasher.hash_one(&table.name) % u64::from(u64::BITS));
         let (emptied, filled) = if new.is_some() { (0, bit) } else { (bit, 0) };
         let images = old.and(new).map_or(0, image);
-        Self { sum: hash_of_change(table, old, new), images, emptied, filled }
+        let sum = hash_of_change(table, old, new);
+        let moves =
+            |(old, new): &(&[Value], &[Value])| table.key.iter().any(|&at| old[at] != new[at]);
+        let moved = old.zip(new).filter(moves).map_or(0, |_| hash_of(&(sum, images)));
+        Self { sum, moved, images, emptied, filled }
     }
 
     pub(crate) fn include(&mut self, other: Self) {
         self.sum = self.sum.wrapping_add(other.sum);
+        self.moved = self.moved.wrapping_add(other.moved);
         self.images = self.images.wrapping_add(other.images);
         self.emptied |= other.emptied;
         self.filled |= other.filled;
@@ -118,6 +125,15 @@ impl Writes {
     pub(super) fn add_changes(&mut self, changes: RowSums) {
         self.enter(&changes);
         self.add(changes.sum);
+        if changes.moved != 0 {
+            self.weigh(changes.moved);
+        }
+    }
+
+    /// Must follow `add_changes` for a row that release 0.6 would have deferred, so that both come to the same `unordered`.
+    pub(super) fn defer_in_unordered(&mut self, change: RowSums) {
+        self.unordered = self.unordered.wrapping_sub(change.sum);
+        self.deferred = self.deferred.wrapping_add(change.sum);
     }
 
     /// Its values may be worked out again, but not whether it is made, nor to which row.

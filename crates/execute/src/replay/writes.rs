@@ -84,6 +84,17 @@ impl Work {
         }
     }
 
+    /// Must follow that for an insert which only a rollback has kept from being deferred.
+    pub(crate) fn note_insert_after_undone_deferral(
+        &mut self,
+        table: &Table,
+        new: Option<&[Value]>,
+    ) {
+        if let Some(sums) = self.sums() {
+            sums.defer_in_unordered(RowSums::of(table, None, new));
+        }
+    }
+
     /// The same for rows that are written in bulk.
     pub(crate) fn note_bulk(&mut self, changes: RowSums) {
         self.sums().into_iter().for_each(|sums| sums.add_changes(changes));

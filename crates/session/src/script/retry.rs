@@ -191,6 +191,12 @@ impl Script {
                 RetryCause::Diverged => {
                     engine.note_lost_readings(&std::mem::take(&mut series.suspects))
                 }
+                RetryCause::EarlyAnswer | RetryCause::StatementTime => {
+                    self.work.tape.spending.forgive_all_steps();
+                    if let Some(origin) = &series.origin {
+                        self.limit_waits(engine, origin.identity);
+                    }
+                }
                 _ => {}
             }
             if let Some(statement) = self.current_statement() {

@@ -13,6 +13,7 @@ use conclave_plan::plan::{Body, Plan};
 use conclave_plan::stop::{Abort, Detour, Flow, Stop};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
+use conclave_types::Level;
 use conclave_value::{SqlError, SqlState, fuel};
 
 use super::{Ended, Phase, Script, Site};
@@ -92,7 +93,7 @@ impl Script {
 
     /// Lets a timeout or a cancel end a wait for a failed member's pages. That loses the whole transaction, so beside a
     /// savepoint each step has limits of its own.
-    fn limit_waits(&mut self, engine: &Engine, identity: &Identity) {
+    pub(super) fn limit_waits(&mut self, engine: &Engine, identity: &Identity) {
         let mut limits = WaitLimits::default();
         if !self.has_savepoints {
             let timeout = self.work.attempt.configuration.statement_timeout;
@@ -206,7 +207,20 @@ impl Script {
         if only_reads && scans && start == 0 && !self.work.request.is_interactive {
             self.expect_trees();
         }
-        is_forwardable && self.work.is_portable()
+        is_forwardable && self.work.is_portable() && !self.may_go_uncompared(engine)
+    }
+
+    /// Whether the request commits with no new statement. A hub of release 0.6 compares a replay only when it comes to one.
+    #[inline]
+    fn may_go_uncompared(&self, engine: &Engine) -> bool {
+        let may = self.first > 0
+            && !self.work.request.is_interactive
+            && self.work.transaction.level() < Level::V0_7
+            && self.new_steps().iter().all(Step::is_framing);
+        if may {
+            engine.runtime().probe("sql: kept a bare Sync from a hub that may be old");
+        }
+        may
     }
 
     /// If the transaction comes to need a snapshot, writers of other tables will not pay for it.

@@ -175,3 +175,16 @@ fn only_the_values_of_deferred_rows_may_be_worked_out_again() {
         cases.map(|it| [vec![defer.to_owned()], it].concat()).into()
     });
 }
+
+#[test]
+fn rows_that_pass_through_one_key_do_not_trade_places() {
+    assert_bound_to_the_rate(|| {
+        let renumber = |from, to| {
+            format!(
+                "UPDATE booked SET id = 9 WHERE id = {from}; UPDATE booked SET id = {to} WHERE id = 9"
+            )
+        };
+        let both = |first, second| format!("{}; {}", renumber(first, 3), renumber(second, 4));
+        vec![vec!["UPDATE booked SET n = id".to_owned(), either(&both(1, 2), &both(2, 1))]]
+    });
+}

@@ -8,7 +8,7 @@ use conclave_simulator::{World, catch_bug, simulate};
 use futures::future::join;
 
 use crate::connection::{Connection, extended};
-use crate::remote_sessions::{MOVED, hot_table};
+use crate::remote_sessions::{MOVED, heat, hot_table};
 
 const SCHEMA: &str = "CREATE TABLE rate AS SELECT 1 AS n, 0 AS unread;
     CREATE TABLE booked (id int PRIMARY KEY, n int); CREATE TABLE upload (n int);
@@ -166,4 +166,33 @@ fn so_do_those_of_a_statement_that_has_begun_to_answer() {
     let test = |world| assert_bound_to_the_rate(world, ways_within_a_statement());
     simulate(0..2, test);
     catch_bug(Bug("UnsummedAnswersLeave"), 0..1, test);
+}
+
+#[test]
+fn a_run_that_is_repeated_without_a_conflict_spends_no_timeout() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, _) = crate::pair(&world).await;
+        client.run(SCHEMA).await;
+        client.run("SET statement_timeout = 1500").await;
+        let insert = "INSERT INTO upload SELECT 1 FROM pg_sleep(1), generate_series(1, 20) RETURNING repeat('x', 1000)";
+        let timed = ["UPDATE rate SET n = 2", "SELECT pg_sleep(1), statement_timestamp()"];
+        assert_eq!(send(&world, &mut client, &[query(insert), Sync(texts(&timed))]).await, Ok(()));
+        assert_eq!(client.refusal(&insert.replace("pg_sleep(1)", "pg_sleep(2)")).await, "57014");
+    })
+    .assert_reached(&["sql: ran again to answer early"]);
+}
+
+#[test]
+fn no_hub_commits_for_a_bare_sync_before_the_upgrade_is_finalized() {
+    simulate(0..2, |world| async move {
+        let (_cluster, a, b) = heat(&world, crate::start_at_level_5(&world).await).await;
+        let way = [Flush(texts(&["UPDATE t SET n = n + 1 WHERE id = 1"])), Sync(Vec::new())];
+        for (mut client, total) in [(a, "5"), (b, "10")] {
+            for _ in 0..5 {
+                send(&world, &mut client, &way).await.unwrap();
+            }
+            assert_eq!(client.run("SELECT n FROM t WHERE id = 1").await, total);
+        }
+    })
+    .assert_reached(&[MOVED, "sql: kept a bare Sync from a hub that may be old"]);
 }

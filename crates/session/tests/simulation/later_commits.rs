@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use conclave_runtime::Bug;
+use conclave_session::Request;
 use conclave_simulator::{World, catch_bug, simulate};
 use futures::future::join;
 
+use crate::connection::extended;
 use crate::{bulk_transactions, connect, pair, waits_for};
 
 const ACCOUNTS: &str = "DROP TABLE IF EXISTS accounts, rate;
@@ -65,6 +67,26 @@ fn own_rows_that_are_worked_out_again_show_no_later_commit() {
             assert!(seen == balance || seen == "40001", "{seen} after {before:?}");
             client.run("ROLLBACK").await;
         }
+    });
+}
+
+#[test]
+fn nor_do_they_after_a_replay_for_a_mere_parse() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run(ACCOUNTS).await;
+        for text in ["BEGIN; SET LOCAL defer_updates = on", WITHDRAW, DECLARE] {
+            client.run(text).await;
+        }
+        other.run(DEPOSIT).await;
+        other.run("CREATE TABLE made_meanwhile ()").await;
+        let [parse, ..] = extended("TABLE made_meanwhile", &[], 0);
+        let seen = match client.send([parse, Request::Sync]).await {
+            Ok(_) => client.query("FETCH ALL c").await.map(|mut rows| rows.pop().unwrap()),
+            Err(error) => Err(error),
+        };
+        let seen = seen.unwrap_or_else(|error| error);
+        assert!(seen == "900" || seen == "40001", "{seen}");
     });
 }
 

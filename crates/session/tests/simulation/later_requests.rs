@@ -68,6 +68,18 @@ fn a_snapshot_is_not_told_that_a_new_name_is_missing() {
 }
 
 #[test]
+fn a_new_column_is_not_taken_for_a_missing_table_or_type() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut client, mut other) = pair(&world).await;
+        other.run("CREATE TABLE old AS SELECT 1 AS n; CREATE TABLE wider ()").await;
+        client.run("BEGIN READ ONLY; SELECT count(*) FROM old").await;
+        other.run("ALTER TABLE wider ADD type int, ADD audit int; CREATE TABLE type ()").await;
+        assert_eq!(client.run("SELECT count(to_regclass('audit'))").await, "0");
+        assert_eq!(client.refusal("SELECT 1::nosuch").await, "42704");
+    });
+}
+
+#[test]
 fn lock_does_not_succeed_on_a_table_that_was_dropped_meanwhile() {
     simulate(0..2, |world| async move {
         let (_cluster, mut client, mut other) = pair(&world).await;
@@ -134,7 +146,9 @@ fn each_execute_has_its_own_time_which_follows_the_waits_before_it() {
                 other.run(&format!("DELETE FROM notes; COMMIT; BEGIN; {lock}")).await;
                 let texts = [begin, &rest, end].concat();
                 let batch = texts.iter().flat_map(|it| extended(it, &[], 0)).chain([Request::Sync]);
-                let release = async { other.run(&format!("{}; COMMIT", note(1))).await };
+                // On one instance, the lock changes hands within the same simulated microsecond.
+                let first = "INSERT INTO notes VALUES (1, statement_timestamp() - interval '0.000001 seconds'); COMMIT";
+                let release = async { other.run(first).await };
                 waits_for(&world, client.send(batch), release).await.unwrap();
                 client.run("COMMIT").await;
                 assert_eq!(

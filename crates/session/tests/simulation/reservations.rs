@@ -274,3 +274,36 @@ fn a_block_is_nobody_elses_whatever_is_stored_between_the_two_calls() {
         });
     }
 }
+
+#[test]
+fn a_block_of_one_does_not_set_the_sequence_back() {
+    for draw in [
+        "first := nextval('s'); INSERT INTO t VALUES (first)",
+        "INSERT INTO t DEFAULT VALUES RETURNING id INTO first",
+    ] {
+        simulate(0..2, move |world| async move {
+            let (cluster, mut a, _) = pair(&world).await;
+            a.run(&format!(
+                "{SETUP}; CREATE FUNCTION reserve() RETURNS bigint LANGUAGE plpgsql AS $$
+                DECLARE first bigint; BEGIN {draw}; PERFORM pg_sleep(0.6); RETURN setval('s', first); END $$"
+            ))
+            .await;
+            let given = Given::default();
+            let work = given.take(&mut a, &["SELECT reserve()"; 2], 1);
+            let draws = (&["SELECT nextval('s')"][..], SECOND / 4);
+            given.beside_draws((&world, &cluster), draws, work).await;
+        });
+    }
+}
+
+#[test]
+fn a_stored_draw_under_an_advisory_lock_reserves_no_value_of_another() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("SELECT pg_advisory_lock(1)").await;
+        let first = a.run("INSERT INTO t VALUES (nextval('s')) RETURNING id").await;
+        b.run("SELECT nextval('s')").await;
+        assert_eq!(a.refusal(&format!("SELECT setval('s', {first} + 99)")).await, "40001");
+    });
+}
