@@ -15,3 +15,5 @@ A default's first draw reads the monotonic clock. Stored rows are no longer sear
 
 An independent test of the first fix found two more cases, which this one covers: a block of one set the sequence back, and a stored draw under an advisory lock guarded nothing.
 Their tests are `a_block_of_one_does_not_set_the_sequence_back` and `a_stored_draw_under_an_advisory_lock_reserves_no_value_of_another`.
+
+The guard for a default's draws was [undone](what-a-test-of-the-lock-fixes-found.md).

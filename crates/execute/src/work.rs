@@ -59,7 +59,6 @@ pub struct Mark {
     statement: u32,
     deferred: Deferred,
     noted_locks: usize,
-    locked_tables: usize,
     writes: Writes,
     deferral: DeferralMark,
     watches: usize,
@@ -545,7 +544,6 @@ impl Work {
             statement: self.attempt.statement,
             deferred: self.attempt.deferred.clone(),
             noted_locks: self.transaction.notes().len(),
-            locked_tables: self.attempt.effects.locked.len(),
             writes: self.attempt.effects.order.writes,
             deferral: self.attempt.effects.deferral.mark(),
             watches: self.watch_count(),
@@ -569,7 +567,13 @@ impl Work {
             .for_each(|bulk_transaction| bulk_transaction.undo_targets_after(mark.statement));
         self.attempt.effects.order.writes = mark.writes;
         self.attempt.effects.deferral.roll_back_to(mark.deferral);
-        let later = self.attempt.effects.locked.iter_mut().skip(mark.locked_tables);
+        let later = self
+            .attempt
+            .effects
+            .locked
+            .iter_mut()
+            .rev()
+            .take_while(|it| it.statement > mark.statement);
         later.for_each(|locked| locked.is_undone = true);
     }
 

@@ -200,7 +200,6 @@ impl Changer<'_, '_> {
                 self.stage(modify, &mut changes, frame, Staging::UNLIMITED).await?,
             ));
         }
-        self.executor.work.attempt.effects.sightings.begin_change();
         // To tell whether other tables are the same would take as long as reading them again.
         let is_pure = modify.is_insert() && plan.uses.tables.len() == 1;
         let statement = (modify, &frame.slots[..plan.parameters.len()]);

@@ -56,7 +56,10 @@ impl Reach<'_, '_> {
 
     /// Whether a cursor may work its rows out before they are asked for.
     pub fn may_read_ahead(&self, plan: &Plan) -> bool {
-        !plan.uses.reads_session && self.may_read_an_old_snapshot(plan)
+        // A routine may have far more rows than anybody will fetch.
+        matches!(&plan.body, Body::Query(query) if query.is_steady())
+            && !plan.uses.reads_session
+            && self.may_read_an_old_snapshot(plan)
     }
 
     /// Whether its functions neither need the latest rows, nor have an effect.

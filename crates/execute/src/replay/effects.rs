@@ -10,7 +10,7 @@ use super::tape::Positions;
 use crate::executor::stream::FinishedPortals;
 use crate::executor::{Executor, Origin};
 use crate::locks::advisory::Claims;
-use crate::locks::table_lock::{LockStatement, Locked};
+use crate::locks::table_lock::Locked;
 use crate::sequence::Drawn;
 use crate::work::Work;
 
@@ -37,7 +37,6 @@ pub struct Effects {
     pub rollbacks: u64,
     /// The tables that its statements have locked, and whether each of those has been rolled back.
     pub(crate) locked: Vec<Locked>,
-    pub(crate) last_lock: Option<LockStatement>,
     /// The routines of which a call has been excused (`oversight`).
     pub(crate) excused_routines: std::collections::BTreeSet<conclave_plan::catalog::Oid>,
     pub(crate) start_of_step: Option<crate::executor::StartOfStep>,

@@ -189,7 +189,7 @@ impl Executor<'_> {
         self.work.is_read_committed()
             && frame.snapshot.is_none()
             && stored.is_none()
-            && (never_writes || !plan.uses.reads_session)
+            && (never_writes || self.reach().may_read_ahead(plan))
             && self.reach().may_read_an_old_snapshot(plan)
             && !self.reach().may_write(&plan.uses.routines)
     }

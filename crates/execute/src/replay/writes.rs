@@ -98,7 +98,6 @@ impl Work {
     /// The same for rows that are written in bulk.
     pub(crate) fn note_bulk(&mut self, changes: RowSums) {
         self.sums().into_iter().for_each(|sums| sums.add_changes(changes));
-        self.attempt.effects.sightings.note_bulk();
     }
 
     /// The same for whatever else the commit will do, such as a change of schema or a notification.

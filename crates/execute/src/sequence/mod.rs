@@ -163,7 +163,11 @@ impl Drawing<'_, '_> {
             Some((_, place)) => {
                 place.draw(&definition_of(&sequence)).map_err(|it| stop_for(&sequence, it))?
             }
-            None => self.draw_seen(&sequence, naming).await?,
+            None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
+            None => {
+                self.executor.work.attempt.effects.sightings.forget(sequence.id);
+                self.draw_shared(&sequence).await?
+            }
         };
         self.executor.work.attempt.drawn.note(sequence.id, value);
         self.executor.work.attempt.drawn.latest = Some(sequence.id);

@@ -18,7 +18,7 @@ use conclave_sequences::Place;
 use conclave_syntax::ast::Privilege;
 use smallvec::SmallVec;
 
-use super::{Naming, definition_of, stop_for};
+use super::{definition_of, stop_for};
 use crate::replay::outside::Grounds;
 use crate::replay::tape::{Draws, Position, Source};
 use crate::sequence::Drawing;
@@ -42,9 +42,6 @@ struct Sighting {
     statement: u32,
     /// The first of the draws that have led to it.
     at: Instant,
-    /// It is a draw by a call, and not by a column's default.
-    is_asked: bool,
-    precedes_change: bool,
 }
 
 impl Sighting {
@@ -56,8 +53,8 @@ impl Sighting {
     fn first_unused(&self, sequence: &Sequence, place: Place, statement: u32) -> Option<i128> {
         let definition = definition_of(sequence);
         let (seen_next, new_next) = (self.place.next(&definition), place.next(&definition));
-        if (self.is_asked && self.statement == statement)
-            || (self.is_draw() && place.has_given(&definition, seen_next))
+        if self.is_draw()
+            && (self.statement == statement || place.has_given(&definition, seen_next))
         {
             return Some(seen_next);
         }
@@ -66,17 +63,7 @@ impl Sighting {
 }
 
 impl Sightings {
-    /// Must precede each change that may be made in bulk.
-    pub fn begin_change(&mut self) {
-        self.0.iter_mut().for_each(|it| it.precedes_change = true);
-    }
-
-    /// No pause may last through a load, so nothing is reserved from what its defaults have drawn.
-    pub fn note_bulk(&mut self) {
-        self.0.retain(|it| !it.is_draw() || it.precedes_change || it.is_asked);
-    }
-
-    fn forget(&mut self, id: SequenceId) {
+    pub(super) fn forget(&mut self, id: SequenceId) {
         self.0.retain(|it| it.id != id);
     }
 }
@@ -88,7 +75,7 @@ fn repeat_place(draws: &mut Draws, source: Source) -> Option<Place> {
 impl Work {
     /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
-        let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_asked);
+        let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw());
         self.attempt.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
     }
 }
@@ -98,28 +85,25 @@ impl Drawing<'_, '_> {
         (source, self.executor.work.tape.draws.position(source))
     }
 
-    fn note_sighting(&mut self, id: SequenceId, place: Place, track: Track, is_asked: bool) {
+    fn note_sighting(&mut self, id: SequenceId, place: Place, track: Track) {
         let attempt = &mut self.executor.work.attempt;
         let (statement, sightings) = (attempt.statement, &mut attempt.effects.sightings);
         let earlier = sightings.0.iter().find(|it| it.id == id && it.is_draw());
+        // A look at `last_value` does not end the reservation that a draw may have begun.
+        if earlier.is_some() && !matches!(track.0, Source::Sequence(_)) {
+            return;
+        }
         let at = earlier.map_or_else(|| self.executor.engine.runtime().now(), |it| it.at);
         sightings.forget(id);
-        let precedes_change = false;
-        sightings.0.push(Sighting { id, place, track, statement, at, is_asked, precedes_change });
+        sightings.0.push(Sighting { id, place, track, statement, at });
     }
 
     /// Draws a value that a `setval` may go on from.
-    pub(super) async fn draw_seen(
-        &mut self,
-        sequence: &Arc<Sequence>,
-        naming: Naming,
-    ) -> Flow<i64> {
-        if naming == Naming::Call {
-            Box::pin(self.lock_what_was_altered(sequence)).await?;
-        }
+    pub(super) async fn draw_by_call(&mut self, sequence: &Arc<Sequence>) -> Flow<i64> {
+        self.lock_what_was_altered(sequence).await?;
         let track = self.track_of(Source::Sequence(sequence.tree));
         let value = self.draw_shared(sequence).await?;
-        self.note_sighting(sequence.id, Place::after(value), track, naming == Naming::Call);
+        self.note_sighting(sequence.id, Place::after(value), track);
         Ok(value)
     }
 
@@ -139,7 +123,7 @@ impl Drawing<'_, '_> {
             Some(place) => place,
             None => self.look_anew(sequence).await?,
         };
-        self.note_sighting(sequence.id, place, track, false);
+        self.note_sighting(sequence.id, place, track);
         Ok(place)
     }
 
@@ -229,17 +213,9 @@ impl Drawing<'_, '_> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
-        let sighting = self
-            .executor
-            .work
-            .attempt
-            .effects
-            .sightings
-            .0
-            .iter()
-            .find(|it| it.id == sequence.id)
-            .copied();
-        self.executor.work.attempt.effects.sightings.forget(sequence.id);
+        let sightings = &mut self.executor.work.attempt.effects.sightings;
+        let sighting = sightings.0.iter().find(|it| it.id == sequence.id).copied();
+        sightings.forget(sequence.id);
         if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
             self.executor
                 .engine
@@ -258,7 +234,7 @@ impl Drawing<'_, '_> {
         let grounds = self.confirm_before_setting(sequence, place).await?;
         let definition = definition_of(sequence);
         let unused = match (superseded, sighting) {
-            (Some(_), Some(seen)) if seen.is_asked => {
+            (Some(_), Some(seen)) if seen.is_draw() => {
                 return Err(Stop::Retry(RetryCause::Diverged));
             }
             (Some(old), _) if old.has_given(&definition, place.next(&definition)) => {

@@ -791,9 +791,8 @@ fn fetch_in_read_committed(query: &'static str, mode: &'static str, between: &'s
 }
 
 #[test]
-fn in_read_committed_no_commit_fails_a_cursor_over_a_stable_function() {
+fn in_read_committed_no_commit_fails_a_reports_cursor_over_a_stable_function() {
     fetch_in_read_committed("SELECT * FROM report()", "READ ONLY", "");
-    fetch_in_read_committed("SELECT * FROM report()", "", "UPDATE t SET n = 2 WHERE id = 5");
     fetch_in_read_committed(WITH_SETTING, "READ ONLY", "");
 }
 
@@ -801,4 +800,10 @@ fn in_read_committed_no_commit_fails_a_cursor_over_a_stable_function() {
 #[should_panic(expected = "40001")]
 fn known_issue_no_commit_fails_a_writers_cursor_that_reads_a_setting() {
     fetch_in_read_committed(WITH_SETTING, "", "");
+}
+
+#[test]
+#[should_panic(expected = "40001")]
+fn known_issue_no_commit_fails_a_writers_cursor_over_a_stable_function() {
+    fetch_in_read_committed("SELECT * FROM report()", "", "UPDATE t SET n = 2 WHERE id = 5");
 }

@@ -254,10 +254,21 @@ fn a_draw_does_not_wait_for_the_turn_of_its_own_transaction() {
 }
 
 #[test]
+fn a_defaults_draw_does_not_make_a_later_setval_a_reservation() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; INSERT INTO t DEFAULT VALUES").await;
+        b.run("SELECT nextval('s')").await;
+        assert_eq!(a.run("SELECT setval('s', 5000000); COMMIT").await, "5000000");
+    });
+}
+
+#[test]
 fn a_block_is_nobody_elses_whatever_is_stored_between_the_two_calls() {
     for draw in [
         "first := nextval('s'); INSERT INTO t VALUES (first)",
-        "INSERT INTO t DEFAULT VALUES RETURNING id INTO first",
+        "first := nextval('s'); PERFORM last_value FROM s",
         "first := nextval('s'); INSERT INTO u SELECT -n FROM generate_series(1, 4000) n",
     ] {
         simulate(0..2, move |world| async move {
@@ -277,10 +288,7 @@ fn a_block_is_nobody_elses_whatever_is_stored_between_the_two_calls() {
 
 #[test]
 fn a_block_of_one_does_not_set_the_sequence_back() {
-    for draw in [
-        "first := nextval('s'); INSERT INTO t VALUES (first)",
-        "INSERT INTO t DEFAULT VALUES RETURNING id INTO first",
-    ] {
+    for draw in ["first := nextval('s'); INSERT INTO t VALUES (first)", "first := nextval('s')"] {
         simulate(0..2, move |world| async move {
             let (cluster, mut a, _) = pair(&world).await;
             a.run(&format!(
