@@ -1235,3 +1235,4 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [A smaller device, and an interrupted `instances add`](bugs/a-smaller-device-and-an-interrupted-add.md)
 - [Changed tests of 0.7.0: vote slots and rings](checks/changed-tests-0.7.0-rings.md)
 - [What a test of the fixes for locks and sequences found](bugs/what-a-test-of-the-lock-fixes-found.md)
+- [What a test of the fix for vote disks found](bugs/what-a-test-of-the-vote-disk-fixes-found.md)

@@ -11,3 +11,5 @@
 The same look hid every other lasting trouble, such as a standby without room, for which `follow` fetched 810 MB in 25 s. It now says so, and pauses for up to 5 s between attempts.
 
 **Tests.** `switchovers::a_backlog_gets_through_a_link_that_takes_long_over_each_delivery` and `a_relay_that_can_deliver_nothing_keeps_saying_so`.
+
+An independent test of the fix found that `follow` still hid a load that lacked room, since each attempt staged its slices again. After an error, only an advance now counts as a recovery (`a_relay_keeps_saying_that_a_load_does_not_fit`).

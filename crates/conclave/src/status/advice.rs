@@ -9,7 +9,7 @@ use conclave_instance::status::{
     DiskState, DiskStatus, InstanceState, InstanceStatus, Logs, Status,
 };
 use conclave_stream::{Kind, Time};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, Level};
 
 use super::{age, since};
 
@@ -315,10 +315,16 @@ fn about_upgrade(status: &Status) -> Option<String> {
     let (level, all) = (status.level?, levels.len());
     let ahead = levels.iter().filter(|&&newest| newest > Some(level)).count();
     let next = if ahead == all { "End it with `conclave upgrade finalize`" } else { "Go on" };
+    // Such a one counts a vote disk before that has the logs, and tells nobody.
+    let is_hasty = |it: &InstanceStatus| it.newest_level.is_some_and(|it| it < Level::V0_7);
+    let caution = match status.instances.iter().any(is_hasty) {
+        true => " Swap no vote disk until every instance runs this release.",
+        false => "",
+    };
     (ahead > 0).then(|| {
         format!(
             "An upgrade from level {level} is under way: {ahead} of {all} processes run a later release. \
-             {next}, or go back."
+             {next}, or go back.{caution}"
         )
     })
 }

@@ -327,6 +327,27 @@ fn no_later_try_at_a_load_that_does_not_fit_keeps_readers_out() {
 }
 
 #[test]
+fn a_relay_keeps_saying_that_a_load_does_not_fit() {
+    simulate(0..2, async |world: World| {
+        let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
+        let rows = "SELECT i, sha512(i::text::bytea) FROM generate_series(1, 40000) i";
+        run(first, 1, &format!("CREATE TABLE new AS {rows}")).await;
+        let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
+        let watch = async {
+            world.sleep(15 * SECOND).await;
+            let relays = state.wait_for(|it| it.is_ok().then_some(()));
+            assert!(
+                world.runtime().timeout(15 * SECOND, relays).await.is_err(),
+                "it seems to relay"
+            );
+            assert!(state.get().unwrap_err().to_string().contains("lack"));
+        };
+        let relay = conclave_standby::follow(pair_of(&world.runtime(), first, second), &state);
+        tokio::select! { biased; () = watch => {}, Err(error) = relay => panic!("{error}") }
+    });
+}
+
+#[test]
 fn a_switchover_to_a_standby_without_room_for_its_stream_changes_nothing() {
     simulate(0..2, async |world: World| {
         let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
@@ -484,7 +505,7 @@ fn no_space_counts_as_free_once_the_disks_take_no_more() {
 
 #[test]
 fn deletes_that_do_not_fit_leave_a_standby_readable() {
-    simulate(0..2, async |world: World| {
+    simulate(0..4, async |world: World| {
         let with_runs = |it: &mut Settings| it.compaction = conclave_compaction::Settings::small();
         let [first, second] = &start_tight(&world, 30 << 20, with_runs).await;
         run(first, 1, "CREATE TABLE t (k text PRIMARY KEY)").await;
@@ -503,7 +524,8 @@ fn deletes_that_do_not_fit_leave_a_standby_readable() {
             group.create("db/stream/more", size, group.options_for_records()).await.map(drop)
         };
         crate::files::inside(second.stack(1).unwrap(), fill).await.unwrap().unwrap();
-        let _relay = keep_relaying(first, second, false);
+        // As a backlog they arrive faster than any flush can make room.
+        let relay = (world.seed() < 2).then(|| keep_relaying(first, second, false));
         for from in (0..6000).step_by(100) {
             run(
                 first,
@@ -512,6 +534,7 @@ fn deletes_that_do_not_fit_leave_a_standby_readable() {
             )
             .await;
         }
+        let _relay = relay.unwrap_or_else(|| keep_relaying(first, second, false));
         world.sleep(30 * SECOND).await;
         assert_eq!(query(second, 1, "SELECT count(*) FROM old").await, [0]);
     })
