@@ -1236,3 +1236,5 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Changed tests of 0.7.0: vote slots and rings](checks/changed-tests-0.7.0-rings.md)
 - [What a test of the fixes for locks and sequences found](bugs/what-a-test-of-the-lock-fixes-found.md)
 - [What a test of the fix for vote disks found](bugs/what-a-test-of-the-vote-disk-fixes-found.md)
+- [What the whole suite found after the first fixes of 0.7.0](checks/what-the-whole-suite-found-0.7.0.md)
+- [What the first fixes of 0.7.0 cost](checks/what-the-fixes-of-0.7.0-cost.md)

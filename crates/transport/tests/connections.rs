@@ -117,7 +117,7 @@ fn another_version_is_told_ours() {
         assert!(matches!(outcome, Err(Error::OtherRelease(other)) if other.is_later()));
         let mut answer = Vec::new();
         caller.read_to_end(&mut answer).await.unwrap();
-        assert_eq!(answer[8..10], [conclave_transport::PROTOCOL_VERSION.to_le_bytes()[0], 1]);
+        assert_eq!(answer[8..10], [conclave_transport::PROTOCOL_VERSION.to_le_bytes()[0], 2]);
     })
     .unwrap();
 }

@@ -204,7 +204,7 @@ async fn scenario_of_outages(world: World, spares_their_logs: bool) {
     let hit: fn(&[u8]) -> bool = match (is_hit, shape.vote_disks) {
         _ if !spares_their_logs => |_| true,
         (false, _) => is_page,
-        (true, 3) => |block| block[4..8] != block[516..520] || !b"DCRLF".contains(&block[4]),
+        (true, 3) => |block| !is_of_a_log(block),
         (true, _) => |_| true,
     };
     let logs =
@@ -249,6 +249,14 @@ fn rot_in_pages_and_their_sheets_loses_nothing_whichever_other_disks_leave() {
 #[test]
 fn nor_does_rot_in_the_logs_too() {
     simulate(0..12, |world| scenario_of_outages(world, false));
+}
+
+/// Of a redo log, or the start of a frame of the metadata's log, whose header has three small numbers.
+fn is_of_a_log(block: &[u8]) -> bool {
+    let has_small_numbers =
+        block[4] != 0 && [8, 16, 24].iter().all(|&at| block[at..at + 4] == [0; 4]);
+    (block[4..8] == block[516..520] && b"DCRLF".contains(&block[4]))
+        || (has_small_numbers && !is_page(block))
 }
 
 fn is_page_or_sheet(block: &[u8]) -> bool {

@@ -268,9 +268,13 @@ impl Script {
     async fn is_still_queued(&mut self, engine: &Engine) -> bool {
         let was_put_off = std::mem::take(&mut self.work.locks.is_put_off);
         let Some(locker) = self.work.locks.locker().filter(|_| was_put_off) else { return false };
-        let verdict = engine.runtime().timeout(self.work.request.patience, locker.verdict()).await;
-        if verdict == Ok(true) {
-            self.work.transaction.note_wait_for_holder();
+        let until = engine.runtime().now() + self.work.request.patience;
+        let verdict = engine.runtime().timeout_at(until, locker.verdict()).await;
+        match verdict {
+            Ok(true) => self.work.transaction.note_wait_for_holder(),
+            // It must ask again, as of a new master, and that is still the same wait.
+            Ok(false) => self.work.request.patience = until.duration_since(engine.runtime().now()),
+            Err(_) => {}
         }
         verdict.is_err()
     }

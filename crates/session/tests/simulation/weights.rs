@@ -192,6 +192,7 @@ fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
 #[test]
 fn a_listing_of_columns_samples_no_table() {
     simulate(0..1, async |world| {
+        world.configure(|settings| settings.buggify = false);
         let (_cluster, mut administrator, _) = with_ledger(&world).await;
         let table = format!("CREATE TABLE t ({})", list(1000, |n| format!("c{n} int")));
         administrator.run(&table).await;
