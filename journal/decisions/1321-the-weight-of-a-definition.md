@@ -12,7 +12,8 @@ A role's quota counted the stored bytes of its objects, after they had been buil
 | formulas | the fuel that binding them burns, and their constants | 8 MiB for a table or a domain, at which binding stops |
 | the time to load one object | its formulas, twice its stored bytes but for a routine's body, and 512 for each constraint, index or trigger | 2 MiB for a role's; it also rests a microsecond for each |
 | columns | 400 bytes each | the role's 32 MiB |
-| listings, and a role's compiled routines | their size, for as long as they are kept | the role's share of the clients' memory |
+| listings | their size, for as long as they are kept | the role's share of the clients' memory |
+| a role's compiled routines | their size | 64 MiB are kept for each owner ([why](../bugs/what-a-test-of-the-role-fixes-found.md)) |
 
 The limits apply only to what is written or added. A stored catalog loads whatever it holds, and a table that is over a limit can still be altered.
 

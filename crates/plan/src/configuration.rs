@@ -348,6 +348,12 @@ impl Configuration {
         self.shown.get(SEARCH_PATH) == other.shown.get(SEARCH_PATH)
     }
 
+    /// Whether the two have the same search path, and the same role for its `$user`.
+    pub fn finds_names_like(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| it.role.as_ref().map(|role| &role.name));
+        self.has_search_path_of(other) && self.user_schema() == other.user_schema() && own == others
+    }
+
     /// Roughly.
     pub fn memory_bytes(&self) -> usize {
         const ENTRY_BYTES: usize = 128;

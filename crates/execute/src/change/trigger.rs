@@ -281,10 +281,7 @@ impl Changer<'_, '_> {
             }
         } else if let Some(trigger) = table.triggers.iter().find(|it| it.oid == duty.oid) {
             if !may_wait(trigger.deferral) {
-                let outer = self.executor.act_for(self.executor.principal_of(&duty));
-                let outcome = self.fire(trigger, duty.values).await;
-                self.executor.act_for(outer);
-                return outcome.map(drop);
+                return self.fire_for_its_principal(trigger, duty).await;
             }
         } else {
             let message = format!("two objects have the identifier {}", duty.oid);
@@ -292,6 +289,33 @@ impl Changer<'_, '_> {
         }
         self.executor.defer(duty);
         Ok(())
+    }
+
+    /// A routine that hastens another principal's trigger lends it no rights, and takes no search path from it.
+    async fn fire_for_its_principal(&mut self, trigger: &Trigger, duty: Duty) -> Flow<()> {
+        let principal = self.executor.principal_of(&duty);
+        let is_foreign = principal != self.executor.authority.principal;
+        let attempt = &self.executor.work.attempt;
+        let before = is_foreign.then(|| (attempt.configuration.clone(), attempt.lasting.clone()));
+        let outer = self.executor.act_for(principal);
+        let mut outcome = self.fire(trigger, duty.values).await.map(drop);
+        if let Some((current, lasting)) = before {
+            let attempt = &self.executor.work.attempt;
+            let lasting_now = attempt.lasting.as_ref().unwrap_or(&attempt.configuration);
+            let is_same = attempt.configuration.finds_names_like(&current)
+                && lasting_now.finds_names_like(lasting.as_ref().unwrap_or(&current));
+            if !is_same && !self.executor.engine.runtime().planted(Bug("HastenedTriggerSetsPath")) {
+                self.executor.work.configure(current, lasting);
+                outcome = outcome.and(Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "trigger \"{}\" may not set the search path or the role within a SECURITY DEFINER routine",
+                    trigger.name
+                )
+                .into()));
+            }
+        }
+        self.executor.act_for(outer);
+        outcome
     }
 
     /// Fires the triggers of a statement that changes no single rows.

@@ -97,8 +97,10 @@ impl Definer<'_, '_> {
             if object.grants().is_none() && object.stored_bytes() > Object::TYPE_BYTES_MAX {
                 return refuse_large_type();
             }
-            let former = || before.owner_of(object.oid()).map_or(0, Object::effort);
-            if object.effort() > EFFORT_MAX && object.effort() > former() {
+            // One that an earlier release or an administrator has made larger still takes a grant, an index or a column.
+            let former = before.owner_of(object.oid()).map_or(0, Object::effort);
+            let effort_max = if former > EFFORT_MAX { former + former / 16 } else { EFFORT_MAX };
+            if object.effort() > effort_max {
                 let (title, limit) = (object.title(), EFFORT_MAX >> 20);
                 let refusal = error!(
                     CONFIGURATION_LIMIT_EXCEEDED,

@@ -77,17 +77,13 @@ impl<'a> Executor<'a> {
     #[inline]
     pub(crate) fn program_in(&self, catalog: &Catalog, id: RoutineId) -> Flow<LentProgram> {
         let find = || catalog.program(id);
-        let program = match self.interrupts() {
+        Ok(match self.interrupts() {
             // A hub that gave up as early as for other work would never get to run a long routine.
             Interrupts::Nothing => {
                 fuel::within(COMPILING_FUEL, find).ok_or(Stop::declined(Decline::TooLong))?
             }
             interrupts => interrupts.run(find)?,
-        }?;
-        if program.is_unpaid() {
-            catalog.pay_for_program(id, &program, self.engine);
-        }
-        Ok(program)
+        }?)
     }
 
     /// For one of many conversions of a row's values, with no place to pause between them.

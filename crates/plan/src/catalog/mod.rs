@@ -4,6 +4,7 @@
 //! A change therefore costs time and memory in proportion to itself, not to the schema.
 
 mod absences;
+pub(crate) mod allowance;
 mod basis;
 mod database;
 mod domain;
@@ -63,7 +64,7 @@ pub use vintage::Vintage;
 pub(crate) use vintage::{added_at, relation_added_at};
 
 use self::versions::{Topic, Versions};
-use crate::memory::{Payer, Reservation};
+use crate::memory::GRAIN;
 use crate::routine::Program;
 use crate::stop::fail;
 use crate::system::Description;
@@ -108,6 +109,8 @@ struct Contents {
     versions: Versions,
     /// That of the level at which it was read.
     reading: conclave_value::Reading,
+    /// Shared with the catalogs that it was made from.
+    allowances: Arc<allowance::Allowances>,
 
     // The rest is derived from the objects.
     names: HashMap<String, Arc<Named>>,
@@ -640,22 +643,6 @@ impl Catalog {
         self.compile(compiled).map(|program| LentProgram(Guard::from_inner(Some(program))))
     }
 
-    /// The first role that uses a large program of a role's pays for it, for as long as it is kept. If it cannot, the
-    /// program is not kept.
-    #[cold]
-    pub fn pay_for_program(&self, id: RoutineId, program: &Program, payer: &impl Payer) {
-        let Some(compiled) = self.contents.routines.get(&id) else { return };
-        let grants = match &compiled.subject {
-            Subject::Routine(routine) => &routine.grants,
-            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.grants,
-        };
-        let is_due = payer.role().is_some() && grants.owner_in_charge().is_some();
-        match is_due.then(|| Reservation::for_statement(program.memory_bytes, payer)).transpose() {
-            Ok(payment) => _ = program.payment.set(payment),
-            Err(_) => compiled.programs.iter().for_each(|kept| kept.store(None)),
-        }
-    }
-
     #[cold]
     fn compile(&self, compiled: &Compiled) -> Result<Arc<Program>> {
         let program = match &compiled.subject {
@@ -665,7 +652,20 @@ impl Catalog {
         };
         // What was stopped must not be kept.
         conclave_value::fuel::burn(0)?;
-        compiled.programs[usize::from(self.is_private)].store(Some(program.clone()));
+        let grants = match &compiled.subject {
+            Subject::Routine(routine) => &routine.grants,
+            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.grants,
+        };
+        let place = &compiled.programs[usize::from(self.is_private)];
+        if let Some(owner) = grants.owner_in_charge().filter(|_| program.memory_bytes > GRAIN) {
+            // The one that it replaces gives its part back first.
+            place.store(None);
+            let Some(part) = self.contents.allowances.take(owner, program.memory_bytes) else {
+                return Ok(program);
+            };
+            _ = program.allowance.set(part);
+        }
+        place.store(Some(program.clone()));
         Ok(program)
     }
 

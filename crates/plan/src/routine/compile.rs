@@ -86,7 +86,7 @@ pub(super) fn compile(
         slot_count: variables.types().len(),
         borrowed_types: Vec::new(),
         memory_bytes: 0,
-        payment: Default::default(),
+        allowance: Default::default(),
         found: found.slot,
         writes: false,
         is_dynamic: false,

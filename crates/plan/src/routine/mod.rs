@@ -70,8 +70,8 @@ pub struct Program {
     pub slot_count: usize,
     /// A guess.
     pub memory_bytes: usize,
-    /// Set once it is settled who pays for that, if anyone does.
-    pub(crate) payment: std::sync::OnceLock<Option<crate::memory::Reservation>>,
+    /// What a large one of a role's takes of that role's allowance, if the catalog keeps it.
+    pub(crate) allowance: std::sync::OnceLock<crate::catalog::allowance::Part>,
     /// The types of variables that depend on the catalog, and where each is declared.
     pub borrowed_types: Vec<(usize, DeclaredType)>,
     /// Where `FOUND` is. The row count follows it.
@@ -311,12 +311,6 @@ impl Routine {
 }
 
 impl Program {
-    /// See [`Catalog::pay_for_program`].
-    #[inline]
-    pub fn is_unpaid(&self) -> bool {
-        self.memory_bytes > crate::memory::GRAIN && self.payment.get().is_none()
-    }
-
     /// Whether its own instructions leave the schema, the path and the transaction as they are, and assign only to
     /// their [`Instruction::targets`]. Only such a routine is inlined.
     pub fn keeps_surroundings(&self) -> bool {

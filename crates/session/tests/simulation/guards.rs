@@ -37,6 +37,35 @@ fn a_deferred_trigger_gets_no_rights_from_whoever_hastens_it() {
     });
 }
 
+async fn set_the_path_in_a_hastened_trigger(world: conclave_simulator::World) {
+    let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
+    administrator
+        .run(
+            "CREATE TABLE books (n int);
+        CREATE PROCEDURE book() LANGUAGE plpgsql SECURITY DEFINER SET search_path = public, pg_temp
+            AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO books VALUES (1); END'",
+        )
+        .await;
+    app.run("CREATE TABLE own.t (command text); CREATE TABLE own.books (n int);
+        CREATE FUNCTION own.obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON own.t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION own.obey()").await;
+    let call = |command: &str| format!("INSERT INTO own.t VALUES ('{command}'); CALL book()");
+    for command in ["SET LOCAL search_path = own", "SET search_path = own"] {
+        let outcome = app.query(&call(command)).await;
+        assert_eq!(outcome, Err("42501".into()), "the routine took its caller's path");
+    }
+    app.run(&call("SET LOCAL lock_timeout = 5000")).await;
+    assert_eq!(administrator.run("TABLE books").await, "1");
+}
+
+#[test]
+fn a_hastened_trigger_cannot_set_the_path_of_the_routine() {
+    simulate(0..1, set_the_path_in_a_hastened_trigger);
+    let bug = conclave_runtime::Bug("HastenedTriggerSetsPath");
+    let signs = &["took its caller's path"];
+    conclave_simulator::catch_bug_by(bug, signs, 0..1, set_the_path_in_a_hastened_trigger);
+}
+
 #[test]
 fn no_other_session_can_name_a_temporary_object() {
     simulate(0..1, async |world| {

@@ -171,7 +171,7 @@ fn a_listing_of_the_catalog_is_paid_for_as_long_as_it_is_kept() {
 }
 
 #[test]
-fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
+fn compiled_routines_take_nothing_from_their_callers_statements() {
     simulate(0..1, async |world| {
         let cluster = start_with::<32>(&world).await;
         connect(&cluster, 1).await.run("CREATE USER app").await;
@@ -181,10 +181,8 @@ fn a_roles_compiled_routines_are_paid_for_as_long_as_they_are_kept() {
         app.run(large).await;
         for n in 0..8 {
             app.run(&format!("CREATE FUNCTION pg_temp.f{n}(a bool) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN {body}; END'")).await;
-            _ = app.query(&format!("SELECT pg_temp.f{n}(true)")).await;
+            app.run(&format!("SELECT pg_temp.f{n}(true)")).await;
         }
-        assert_eq!(app.refusal(large).await, "53200");
-        app.run("DISCARD ALL").await;
         app.run(large).await;
     });
 }
@@ -234,4 +232,36 @@ fn a_listing_of_types_keeps_nothing_of_a_temporary_table() {
 #[should_panic(expected = "types are kept")]
 fn known_issue_the_row_type_of_a_dropped_table_is_freed() {
     assert!(growth_of_types("SELECT NULL::t") < TYPES_GROWTH_MAX, "types are kept");
+}
+
+#[test]
+#[should_panic(expected = "54000")]
+fn known_issue_a_roles_columns_do_not_keep_an_enum_from_being_altered() {
+    simulate(0..1, async |world| {
+        let cluster = start_with::<384>(&world).await;
+        let (mut administrator, labels) =
+            (connect(&cluster, 1).await, list(20, |n| format!("'state_{n}'")));
+        administrator.run(&format!("CREATE USER app; CREATE TYPE state AS ENUM ({labels})")).await;
+        let (mut app, columns) =
+            (log_in(&cluster, 1, "app").await, list(1000, |n| format!("c{n} state")));
+        for n in 0..60 {
+            _ = app.query(&format!("CREATE TEMP TABLE t{n} ({columns})")).await;
+        }
+        administrator.run("ALTER TYPE state ADD VALUE 'late'").await;
+    });
+}
+
+#[test]
+fn a_role_can_alter_a_table_that_was_over_its_limit_when_it_got_it() {
+    simulate(0..1, async |world| {
+        let cluster = start_with::<384>(&world).await;
+        let (mut administrator, checks) =
+            (connect(&cluster, 1).await, format!("CHECK {}", nested("a", 13)));
+        administrator.run(&format!("CREATE USER app; CREATE TABLE t (a bool {checks})")).await;
+        administrator.run("ALTER TABLE t OWNER TO app").await;
+        let mut app = log_in(&cluster, 1, "app").await;
+        app.run("GRANT SELECT ON t TO PUBLIC; ALTER TABLE t ADD b int").await;
+        let more = format!("ALTER TABLE t ADD CHECK {}", nested("a", 11));
+        assert_eq!(app.refusal(&more).await, "53400");
+    });
 }
