@@ -102,7 +102,9 @@ impl Pair {
                     _ => self.time_catching_up(followed).await?,
                 };
             }
-            if lag <= lag_max {
+            // An earlier call's order may have stopped the writes only now.
+            let look = || self.insist(|| look(&*self.primary, &self.settings));
+            if lag <= lag_max || look().await?.role == Role::Demoted {
                 return Ok(());
             } else if deadline.is_none() {
                 lag_max += ROUND_TRIPS * self.time_round_trips().await?;
