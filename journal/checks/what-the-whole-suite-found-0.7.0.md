@@ -10,3 +10,4 @@ Any change of schedule gives the seeds other histories. These tests failed once 
 | `a_listing_of_columns_samples_no_table`, which is new | The simulator's drawn delays alone took it over its 100 ms, in 4 seeds of 24. | It runs without those. The limit is the same. |
 | `another_version_is_told_ours` | It spells out how many levels are served. | It expects level 7 too. |
 | `a_switchover_hands_over_all_that_the_clients_were_told` | Once, on a saturated machine, writes stayed stopped for two minutes. By the probes, the order of a killed `switchover` demoted the primary after the next command had looked. That one then waited for the standby to come within a second, so as to keep the stop short. | It stops waiting once the primary is demoted. No test forces that race yet. |
+| `late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup` | Its server of S3 never listened, once. It kept no log. Probably another test's connection had taken one of the ports that were chosen for it. | A server that ends before it listens is started again on other ports. |

@@ -51,6 +51,11 @@ impl Place {
     }
 
     fn bucket() -> Self {
+        (0..5).find_map(|_| Self::try_bucket()).expect("the server of S3 keeps ending")
+    }
+
+    /// `None` if the server has ended, as when another test's connection has taken one of its ports first.
+    fn try_bucket() -> Option<Self> {
         let mut place = Self::directory();
         let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let ports = listeners.map(|it| it.local_addr().unwrap().port());
@@ -82,14 +87,18 @@ impl Place {
         place.server = Some((server, format!("127.0.0.1:{}.{}", ports[2], ports[3])));
         let waiter =
             Testbed::new(PROGRAM, Options { instances: 1, disks: 3, ..Options::default() });
-        waiter.await_until("S3 listens", || TcpStream::connect(("127.0.0.1", ports[0])).ok());
+        let listens = waiter.await_until("S3 listens", || {
+            let has_ended = place.server.as_mut().unwrap().0.0.try_wait().unwrap().is_some();
+            (has_ended || TcpStream::connect(("127.0.0.1", ports[0])).is_ok()).then_some(!has_ended)
+        });
+        listens.then_some(())?;
         place.shell("s3.bucket.create -name ledger");
         place.environment.extend(credentials);
         place.environment.push(("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", ports[0])));
         // It holds its first writes for so long that one may land after it was given up, and leave a lock behind.
         place.path = "s3://ledger/first".into();
         drop(place.run(&waiter, "backups --keep=1"));
-        Self { path: "s3://ledger/the books".into(), ..place }
+        Some(Self { path: "s3://ledger/the books".into(), ..place })
     }
 
     /// Gives the server of S3 an order of its own kind.
