@@ -9,8 +9,8 @@
 | The eleventh `LOCK` that an exception undid got 40001. | Each costs a run, which seems to count as lost. | Undone. That the lock lasts to the end is a known issue again. |
 | A look at `last_value` between `nextval` and `setval` left the block unguarded. 0.6.0 has this too. | The look replaced the draw. | It no longer does. It is a case of `a_block_is_nobody_elses_whatever_is_stored_between_the_two_calls`. |
 | A row lock after a copy, and a fee run beside new accounts, got 40001. | The check lists trees and not ranges, and a growing table has late locks in every run. | Open. The fix stays, since a wrong total was worse. |
-| A closing that locks 65 rows of the table that it sums, or one that rolls back, still misses the last holders. 0.6.0 has this too. | The check leaves out a table with many locks, runs only before a commit or an open end, and trusts a table that was to be changed. | Open. |
+| A closing that locks 65 rows of the table that it sums, or one that rolls back, still misses the last holders. 0.6.0 has this too. | The check leaves out a table with many locks, runs only before a commit or an open end, and trusts a table that was to be changed. | Open. The rollback has a test. Two attempts to show the 65 rows in the simulator passed, so only real processes have shown that. |
 
 The last two show that checking afterwards leaves ever narrower bugs. The design to try next: a run takes the row locks that the lost run asked for before it opens its snapshot, as it does with tables.
 
-The tests of the three undone parts were changed to match: one lost its case with a default, and two cases are now expected to fail.
+The tests of the three undone parts were changed to match: two lost their case with a default, and two cases are now expected to fail. So a `setval` to a value that a default has drawn can set the sequence back over others' draws, as in PostgreSQL and in 0.6.0.

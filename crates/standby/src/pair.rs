@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use conclave_backup::{Refusal, Source};
 use conclave_cluster::Role;
-use conclave_runtime::{Runtime, Watched};
+use conclave_runtime::{Bug, Runtime, Watched};
 use conclave_stream::{Delivery, Kind, Link, Place, Request, Segment};
 use conclave_types::Level;
 use futures::future::{BoxFuture, OptionFuture};
@@ -135,7 +135,9 @@ pub async fn follow(pair: Pair, state: &Watched<Result<(String, Progress)>>) -> 
             let note = |progress: &Progress| {
                 let place = (progress.applied, progress.through);
                 let is_look = first.set(place).is_ok();
-                if !is_look && (failing_since.is_none() || first.get() != Some(&place)) {
+                let has_advanced = first.get() != Some(&place)
+                    || pair.runtime.planted(Bug("StagingPassesForRecovery"));
+                if !is_look && (failing_since.is_none() || has_advanced) {
                     state.set(Ok((pair.standby.name(), progress.clone())));
                 }
                 false

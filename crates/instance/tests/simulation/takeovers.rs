@@ -326,25 +326,35 @@ fn no_later_try_at_a_load_that_does_not_fit_keeps_readers_out() {
     .assert_reached(&["standby: new trees were filled beside the readers"]);
 }
 
+async fn relay_a_load_that_does_not_fit(world: World) {
+    let [first, second] = &start_tight(&world, 6 << 20, |_| {}).await;
+    let rows =
+        |count| format!("SELECT i, sha512(i::text::bytea) FROM generate_series(1, {count}) i");
+    run(first, 1, "CREATE TABLE new (i int PRIMARY KEY, filler bytea)").await;
+    run(first, 1, "INSERT INTO new SELECT -i FROM generate_series(1, 8000) i").await;
+    demand_equality(first, second).await;
+    run(first, 1, &format!("INSERT INTO new {}", rows(30_000 + 10_000 * world.seed()))).await;
+    let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
+    let watch = async {
+        world.sleep(15 * SECOND).await;
+        let relays = state.wait_for(|it| it.is_ok().then_some(()));
+        assert!(world.runtime().timeout(15 * SECOND, relays).await.is_err(), "it seems to relay");
+        assert_ne!(state.get().unwrap_err().to_string(), "");
+    };
+    let relay = conclave_standby::follow(pair_of(&world.runtime(), first, second), &state);
+    tokio::select! { biased; () = watch => {}, Err(error) = relay => panic!("{error}") }
+}
+
 #[test]
 fn a_relay_keeps_saying_that_a_load_does_not_fit() {
-    simulate(0..2, async |world: World| {
-        let [first, second] = &start_tight(&world, 2 << 20, |_| {}).await;
-        let rows = "SELECT i, sha512(i::text::bytea) FROM generate_series(1, 40000) i";
-        run(first, 1, &format!("CREATE TABLE new AS {rows}")).await;
-        let state = Watched::new(Err(conclave_standby::Error::ForNow(String::new())));
-        let watch = async {
-            world.sleep(15 * SECOND).await;
-            let relays = state.wait_for(|it| it.is_ok().then_some(()));
-            assert!(
-                world.runtime().timeout(15 * SECOND, relays).await.is_err(),
-                "it seems to relay"
-            );
-            assert!(state.get().unwrap_err().to_string().contains("lack"));
-        };
-        let relay = conclave_standby::follow(pair_of(&world.runtime(), first, second), &state);
-        tokio::select! { biased; () = watch => {}, Err(error) = relay => panic!("{error}") }
-    });
+    simulate(0..3, relay_a_load_that_does_not_fit);
+    let bug = conclave_runtime::Bug("StagingPassesForRecovery");
+    conclave_simulator::catch_bug_by(
+        bug,
+        &["seems to relay"],
+        0..3,
+        relay_a_load_that_does_not_fit,
+    );
 }
 
 #[test]

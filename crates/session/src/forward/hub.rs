@@ -270,11 +270,10 @@ impl Script {
         let Some(locker) = self.work.locks.locker().filter(|_| was_put_off) else { return false };
         let until = engine.runtime().now() + self.work.request.patience;
         let verdict = engine.runtime().timeout_at(until, locker.verdict()).await;
-        match verdict {
-            Ok(true) => self.work.transaction.note_wait_for_holder(),
-            // It must ask again, as of a new master, and that is still the same wait.
-            Ok(false) => self.work.request.patience = until.duration_since(engine.runtime().now()),
-            Err(_) => {}
+        // It may have to ask again, as of a new master, and that is still the same wait.
+        self.work.request.patience = until.duration_since(engine.runtime().now());
+        if verdict == Ok(true) {
+            self.work.transaction.note_wait_for_holder();
         }
         verdict.is_err()
     }

@@ -112,25 +112,6 @@ fn known_issue_a_request_that_rolls_back_sees_the_holder_that_it_has_waited_for(
 }
 
 #[test]
-#[should_panic(expected = "an entry is missed")]
-fn known_issue_a_closing_that_locks_many_entries_counts_all_with_lower_numbers() {
-    simulate(0..3, |world| async move {
-        let (_cluster, mut a, mut b) = pair(&world).await;
-        a.run(SETUP).await;
-        let lock = |count: u32| format!("SELECT FROM entries WHERE id <= {count} FOR UPDATE");
-        let close = async {
-            for _ in 0..3 {
-                a.run(&format!("{}; SELECT pg_sleep(0); {CLOSE}", lock(65))).await;
-            }
-        };
-        beside(&world, (&mut b, &format!("{}; {ENTER}", lock(1))), close).await;
-        let missed =
-            "SELECT (SELECT count(*) FROM entries WHERE id < c.id) - total FROM closings c";
-        assert_eq!(a.run(missed).await, "0 0 0", "an entry is missed");
-    });
-}
-
-#[test]
 #[should_panic(expected = "40001")]
 fn known_issue_a_row_lock_after_a_copy_asks_nothing_of_the_copys_reads() {
     simulate(0..3, |world| async move {

@@ -403,6 +403,17 @@ fn a_reader_whose_first_answer_is_on_its_way_from_the_hub_is_not_passed() {
 }
 
 #[test]
+fn an_exception_undoes_no_lock_from_before_its_block() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        b.run(&format!("{SETUP}; CREATE TABLE kept (n int); SET lock_timeout = 2000")).await;
+        let undone = "BEGIN LOCK t; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END";
+        a.run(&format!("BEGIN; DO $$ BEGIN LOCK kept IN SHARE MODE; {undone}; END $$")).await;
+        assert_eq!(b.refusal("INSERT INTO kept VALUES (1)").await, "55P03");
+    });
+}
+
+#[test]
 #[should_panic(expected = "55P03")]
 fn known_issue_a_lock_ends_with_the_block_that_an_exception_undoes() {
     for mode in ["SHARE", "EXCLUSIVE"] {

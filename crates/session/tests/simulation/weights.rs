@@ -265,3 +265,31 @@ fn a_role_can_alter_a_table_that_was_over_its_limit_when_it_got_it() {
         assert_eq!(app.refusal(&more).await, "53400");
     });
 }
+
+/// Predictions compile them in the same way, without running them.
+#[test]
+fn an_instance_keeps_only_so_many_of_a_roles_compiled_routines() {
+    use conclave_plan::catalog::Object;
+    simulate(0..1, async |world| {
+        let cluster = start_with::<384>(&world).await;
+        connect(&cluster, 1).await.run("CREATE USER app").await;
+        let (mut app, body) = (log_in(&cluster, 1, "app").await, nested("a", 10));
+        for n in 0..80 {
+            app.run(&format!("CREATE FUNCTION pg_temp.f{n}(a bool) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN {body}; END'")).await;
+        }
+        app.run("SELECT pg_temp.f79(true)").await;
+        let (catalog, mut kept) = (cluster.next_life(1).await.layers.latest_catalog(), Vec::new());
+        for object in catalog.objects() {
+            let Object::Routine(routine) = object else { continue };
+            let [first, again] = [(); 2].map(|()| catalog.program(routine.id).unwrap());
+            kept.extend(
+                std::ptr::eq(&raw const first.memory_bytes, &raw const again.memory_bytes)
+                    .then_some(first.memory_bytes),
+            );
+        }
+        assert!(
+            (1..80).contains(&kept.len()) && kept.iter().sum::<usize>() <= 64 << 20,
+            "{kept:?}"
+        );
+    });
+}
