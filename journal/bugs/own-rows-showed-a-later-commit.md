@@ -10,7 +10,7 @@ Reading found a third way: a whole transaction whose first answers left early se
 **Fix.** Nothing is deferred with one snapshot or beside an open cursor. While there is an anchor or a cursor, a replay must write the same whole rows, unless only the commit follows.
 Answers that leave early set the anchor if another statement follows.
 
-**What is left.** A tester saw a long `FETCH` stream rows that differed from its opening's before it got 40001, after another instance's death. A fetch is compared with its twin only at its end. That has not been reproduced or attempted.
+**What was left,** and [has been mended since](small-faults-of-cursors-locks-and-sequences.md). An independent test saw a long `FETCH` stream rows that differed from its opening's before it got 40001, after another instance's death. A fetch is compared with its twin only at its end. That has not been reproduced or attempted.
 
 **Cost.** `defer_updates` gains nothing at those levels. An open transaction hashes each updated row once more.
 
