@@ -1,6 +1,6 @@
 //! Bounds the compiled routines that an instance keeps for each role that owns some.
 //!
-//! Keeping one only saves time. So one that does not fit is compiled anew for each use, and nothing fails.
+//! Keeping one only saves time. So when one does not fit, the role's others are forgotten, and nothing fails.
 
 use std::sync::Arc;
 

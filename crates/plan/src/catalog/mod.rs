@@ -169,6 +169,26 @@ struct Compiled {
     programs: [ArcSwapOption<Program>; 2],
 }
 
+impl Compiled {
+    /// Absent for the administrator.
+    fn owner(&self) -> Option<&str> {
+        match &self.subject {
+            Subject::Routine(routine) => routine.grants.owner_in_charge(),
+            Subject::Trigger(table, _) | Subject::Condition(table, _) => {
+                table.grants.owner_in_charge()
+            }
+        }
+    }
+
+    fn forget_large_programs(&self) {
+        for place in &self.programs {
+            if place.load().as_ref().is_some_and(|it| it.memory_bytes > GRAIN) {
+                place.store(None);
+            }
+        }
+    }
+}
+
 /// Keeps a program alive, nearly always without touching the reference count that all threads share.
 pub struct LentProgram(Guard<Option<Arc<Program>>>);
 
@@ -652,17 +672,18 @@ impl Catalog {
         };
         // What was stopped must not be kept.
         conclave_value::fuel::burn(0)?;
-        let grants = match &compiled.subject {
-            Subject::Routine(routine) => &routine.grants,
-            Subject::Trigger(table, _) | Subject::Condition(table, _) => &table.grants,
-        };
         let place = &compiled.programs[usize::from(self.is_private)];
-        if let Some(owner) = grants.owner_in_charge().filter(|_| program.memory_bytes > GRAIN) {
+        if let Some(owner) = compiled.owner().filter(|_| program.memory_bytes > GRAIN) {
             // The one that it replaces gives its part back first.
             place.store(None);
-            let Some(part) = self.contents.allowances.take(owner, program.memory_bytes) else {
-                return Ok(program);
+            let take = || self.contents.allowances.take(owner, program.memory_bytes);
+            let make_room = || {
+                let all = self.contents.routines.values();
+                all.filter(|it| it.owner() == Some(owner))
+                    .for_each(|it| it.forget_large_programs());
+                take()
             };
+            let Some(part) = take().or_else(make_room) else { return Ok(program) };
             _ = program.allowance.set(part);
         }
         place.store(Some(program.clone()));

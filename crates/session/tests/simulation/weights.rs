@@ -278,15 +278,14 @@ fn an_instance_keeps_only_so_many_of_a_roles_compiled_routines() {
             app.run(&format!("CREATE FUNCTION pg_temp.f{n}(a bool) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN {body}; END'")).await;
         }
         app.run("SELECT pg_temp.f79(true)").await;
-        let (catalog, mut kept) = (cluster.next_life(1).await.layers.latest_catalog(), Vec::new());
+        let (catalog, mut all) = (cluster.next_life(1).await.layers.latest_catalog(), Vec::new());
         for object in catalog.objects() {
             let Object::Routine(routine) = object else { continue };
-            let [first, again] = [(); 2].map(|()| catalog.program(routine.id).unwrap());
-            kept.extend(
-                std::ptr::eq(&raw const first.memory_bytes, &raw const again.memory_bytes)
-                    .then_some(first.memory_bytes),
-            );
+            let [first, again] = [(); 2].map(|()| catalog.program(routine.id).unwrap().to_arc());
+            assert!(std::sync::Arc::ptr_eq(&first, &again), "it is compiled for each use");
+            all.push(std::sync::Arc::downgrade(&first));
         }
+        let kept = Vec::from_iter(all.iter().filter_map(|it| Some(it.upgrade()?.memory_bytes)));
         assert!(
             (1..80).contains(&kept.len()) && kept.iter().sum::<usize>() <= 64 << 20,
             "{kept:?}"
