@@ -11,3 +11,4 @@ Any change of schedule gives the seeds other histories. These tests failed once 
 | `another_version_is_told_ours` | It spells out how many levels are served. | It expects level 7 too. |
 | `a_switchover_hands_over_all_that_the_clients_were_told` | Once, on a saturated machine, writes stayed stopped for two minutes. By the probes, the order of a killed `switchover` demoted the primary after the next command had looked. That one then waited for the standby to come within a second, so as to keep the stop short. | It stops waiting once the primary is demoted. No test forces that race yet. |
 | `late_requests_of_an_earlier_command_neither_free_the_lock_nor_undo_a_backup` | Its server of S3 never listened, once. It kept no log. Probably another test's connection had taken one of the ports that were chosen for it. | A server that ends before it listens is started again on other ports. |
+| `known_issue_a_crowd_leaves_others_their_half_of_a_starved_machine` | It did not fail as expected, once. It compares two rates on one processor, and heavy tests ran beside it, which probably lowered the first. | It has the machine to itself, and is otherwise unchanged. Alone it gave 16 to 31% in five runs, against its limit of 50%. |
