@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, OnceLock, RwLock, mpsc};
 use std::thread;
 
-use conclave_testbed::{Options, Process, Testbed};
+use conclave_testbed::{Options, PATIENCE, Process, Testbed, claim_port};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
@@ -51,14 +51,13 @@ impl Place {
     }
 
     fn bucket() -> Self {
-        (0..5).find_map(|_| Self::try_bucket()).expect("the server of S3 keeps ending")
+        (0..5).find_map(|_| Self::try_bucket()).expect("the server of S3 does not start")
     }
 
-    /// `None` if the server has ended, as when another test's connection has taken one of its ports first.
+    /// `None` if the server ends, or does not answer.
     fn try_bucket() -> Option<Self> {
         let mut place = Self::directory();
-        let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = listeners.map(|it| it.local_addr().unwrap().port());
+        let ports = [(); 8].map(|()| claim_port());
         let mut server = Command::new(WEED);
         server.args("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none".split(' '));
         server.args(
@@ -92,7 +91,7 @@ impl Place {
             (has_ended || TcpStream::connect(("127.0.0.1", ports[0])).is_ok()).then_some(!has_ended)
         });
         listens.then_some(())?;
-        place.shell("s3.bucket.create -name ledger");
+        place.try_shell("s3.bucket.create -name ledger")?;
         place.environment.extend(credentials);
         place.environment.push(("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", ports[0])));
         // It holds its first writes for so long that one may land after it was given up, and leave a lock behind.
@@ -103,14 +102,19 @@ impl Place {
 
     /// Gives the server of S3 an order of its own kind.
     fn shell(&self, order: &str) -> String {
-        let mut shell = Command::new(WEED);
+        self.try_shell(order).expect("the server of S3 answers")
+    }
+
+    fn try_shell(&self, order: &str) -> Option<String> {
+        // By itself it would wait for a dead server for ever.
+        let mut shell = Command::new("/usr/bin/timeout");
+        shell.args(["--signal=KILL", &PATIENCE.as_secs().to_string(), WEED]);
         shell.args(["shell", "-master", &self.server.as_ref().unwrap().1]).env_clear();
         shell.current_dir(&self.scratch).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut shell = shell.spawn().unwrap();
         writeln!(shell.stdin.take().unwrap(), "{order}").unwrap();
         let output = shell.wait_with_output().unwrap();
-        assert!(output.status.success());
-        String::from_utf8(output.stdout).unwrap()
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
     }
 
     fn command(&self, cluster: &Testbed, words: &str) -> Command {

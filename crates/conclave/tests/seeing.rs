@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use conclave_instance::status::DiskState;
-use conclave_testbed::{Options, Process, Testbed, http_get};
+use conclave_testbed::{Options, Process, Testbed, claim_port, http_get};
 use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_conclave");
@@ -33,8 +33,8 @@ fn keep_running(command: &mut Command) -> impl Drop + use<> {
 
 /// Returns the server, and its address.
 fn serve(command: &mut Command) -> (impl Drop + use<>, String) {
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    (keep_running(command.arg(format!("--web.listen-address={address}"))), address.to_string())
+    let address = format!("127.0.0.1:{}", claim_port());
+    (keep_running(command.arg(format!("--web.listen-address={address}"))), address)
 }
 
 fn promtool(arguments: &str, input: &str) {

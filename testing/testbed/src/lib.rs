@@ -28,6 +28,7 @@ mod disks;
 mod instances;
 mod monitor;
 mod network;
+mod ports;
 mod standby;
 
 use std::collections::BTreeMap;
@@ -55,6 +56,7 @@ pub use self::instances::Drain;
 pub use self::monitor::http_get;
 pub use self::network::NetworkPath;
 use self::network::{Delay, Network, Route};
+pub use self::ports::claim_port;
 pub use self::standby::Running;
 
 /// How long anything may take that should take a few seconds. It is generous because the machine

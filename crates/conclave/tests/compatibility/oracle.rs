@@ -42,8 +42,7 @@ impl Oracle {
 
     /// It also serves at [`Self::url`].
     pub fn start_with_tcp() -> Self {
-        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        Self::start_on(Some(port))
+        Self::start_on(Some(conclave_testbed::claim_port()))
     }
 
     fn start_on(port: Option<u16>) -> Self {
