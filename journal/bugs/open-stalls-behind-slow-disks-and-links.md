@@ -8,6 +8,5 @@
 | Both disks of a very slow pair vote, and payments stop. | The marks of a checkpoint go to every vote disk, also the suspended ones. | No mark waits for a disk that commits pass. |
 | Healthy instances are evicted beside a slow pair. | Not traced. | Evict nobody for a disk that is slow for all. |
 | The link between two sites loses a quarter of its packets, and payments all but stop. | One site's instances are evicted, but its disks stay. The rules for a slow disk want it to be alone. | A rule that gives up a site. |
-| A query outlasts its timeout while another instance is silent. | A request that was sent whole counts as a commit in doubt, and a snapshot's questions heed only the longest wait. | A timeout ends any request that can have no effect. |
 
 **Tests.** The `known_issue_` tests in the pages' `slow_pair`, the instance's `sites` and the session's `waits`.

@@ -5,6 +5,8 @@
 //! nature. Slow is then told from blocked by what the instance sees: time in which the request stands
 //! still beside a failure is added up, and has the same limit however many waits or failures share it.
 //!
+//! A timeout or a cancel ends most waits by itself. For the others, a request that cannot have committed is given up here.
+//!
 //! A timer for each request would cost more than looking at all of them a few times a second. The
 //! same look counts those that are blocked, and shows the watchdog those that stand still. Most requests end before their first look, and until then
 //! they write nothing that other sessions share.
@@ -21,6 +23,8 @@ use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_transaction::Database;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+
+use crate::Canceller;
 
 const PULSE_PERIOD: Duration = Duration::from_millis(100);
 
@@ -52,6 +56,10 @@ pub struct Deadline {
     is_behind_another: AtomicBool,
     is_held_back: AtomicBool,
     is_renewed: AtomicBool,
+    /// Whether a cancel or a timeout may end the request wherever it waits.
+    is_interruptible: AtomicBool,
+    /// When its statement times out, or else zero.
+    times_out_at: AtomicU64,
     long_calls: OnceLock<Arc<AtomicUsize>>,
     /// Counts the pulses, each of which wakes the request that has yet to see one.
     pulses: AtomicU64,
@@ -93,6 +101,26 @@ impl Deadline {
         self.began.store(now.as_nanos(), Ordering::Relaxed);
         self.is_renewed.store(false, Ordering::Relaxed);
         self.note_progress();
+    }
+
+    /// It must be off while the request may commit, since its outcome would then be unknown.
+    #[inline]
+    pub fn set_interruptible(&self, is_interruptible: bool) {
+        self.is_interruptible.store(is_interruptible, Ordering::Relaxed);
+    }
+
+    /// For each statement.
+    #[inline]
+    pub fn time_out_at(&self, at: Option<Instant>) {
+        self.times_out_at.store(at.map_or(0, Instant::as_nanos), Ordering::Relaxed);
+    }
+
+    /// Whether the request should have ended for a cancel or a timeout. A wait for another session sees to that itself.
+    pub(crate) fn is_interrupted(&self, canceller: &Canceller, now: Instant) -> bool {
+        let at = self.times_out_at.load(Ordering::Relaxed);
+        self.is_interruptible.load(Ordering::Relaxed)
+            && !self.is_behind_another.load(Ordering::Relaxed)
+            && ((1..=now.as_nanos()).contains(&at) || canceller.reason().is_some())
     }
 
     pub(crate) fn note_progress(&self) {
@@ -244,6 +272,7 @@ struct Sessions {
 struct Beat {
     /// Only while the incarnation lasts.
     membership: Option<Membership>,
+    at: Instant,
     /// Requests from before this are overdue.
     overdue_before: Instant,
     /// No answer can be confirmed, and none could be for about as long as a request may be blocked.
@@ -266,6 +295,8 @@ struct Beat {
 #[derive(PartialEq, Eq)]
 pub enum Verdict {
     Overdue,
+    /// It has not heeded a cancel or a timeout from one beat to the next.
+    Interrupted,
     Evicted,
 }
 
@@ -286,7 +317,12 @@ impl Pulse {
         self.1.deadlines.lock().push(Arc::downgrade(deadline));
     }
 
-    pub async fn verdict(&self, request: Option<(&Deadline, &Stopwatch)>) -> Verdict {
+    /// Only a request with a `canceller` can be interrupted.
+    pub async fn verdict(
+        &self,
+        request: Option<(&Deadline, &Stopwatch)>,
+        canceller: Option<&Canceller>,
+    ) -> Verdict {
         let mut pulses = 0;
         if let Some((deadline, _)) = request {
             let before = deadline.pulses.load(Ordering::Acquire);
@@ -299,7 +335,7 @@ impl Pulse {
             });
             pulses = first_pulse.await;
         }
-        Box::pin(self.follow(request, pulses)).await
+        Box::pin(self.follow(request, canceller, pulses)).await
     }
 
     fn update(&self, change: impl FnOnce(&mut Beat)) {
@@ -315,10 +351,16 @@ impl Pulse {
     }
 
     /// For a request that has waited through so many `pulses`.
-    async fn follow(&self, request: Option<(&Deadline, &Stopwatch)>, pulses: u64) -> Verdict {
+    async fn follow(
+        &self,
+        request: Option<(&Deadline, &Stopwatch)>,
+        canceller: Option<&Canceller>,
+        pulses: u64,
+    ) -> Verdict {
         let deadline = request.map(|(deadline, _)| deadline);
         let (mut waiting_since, mut first_beat, mut standstill) =
             (None, None, Standstill::default());
+        let mut interrupted_since = None;
         let judge = |beat: &Beat| {
             let is_new =
                 *first_beat.get_or_insert(beat.number.saturating_sub(pulses)) < beat.number;
@@ -335,7 +377,15 @@ impl Pulse {
             let is_overdue = beat.is_cut_off
                 || began < beat.overdue_before.as_nanos()
                 || blocked.is_some_and(|blocked| blocked >= beat.limit);
-            beat.is_evicted.then_some(Verdict::Evicted).or(is_overdue.then_some(Verdict::Overdue))
+            let is_interrupted =
+                deadline.zip(canceller).is_some_and(|(it, by)| it.is_interrupted(by, beat.at));
+            interrupted_since = interrupted_since.or(Some(beat.number)).filter(|_| is_interrupted);
+            match interrupted_since {
+                _ if beat.is_evicted => Some(Verdict::Evicted),
+                _ if is_overdue => Some(Verdict::Overdue),
+                Some(since) if since < beat.number => Some(Verdict::Interrupted),
+                _ => None,
+            }
         };
         self.0.wait_for(judge).await
     }
@@ -357,7 +407,7 @@ impl Beating {
             // A longer one is a pause of this process, which has blocked nobody for want of an answer.
             let period = (now - std::mem::replace(&mut beat_at, now)).min(STANDSTILL);
             self.0.update(|beat| {
-                beat.number += 1;
+                (beat.number, beat.at) = (beat.number + 1, now);
                 beat.waits.turn();
                 (beat.sees_a_failure, beat.limit, beat.period) = (sees_a_failure, limit, period);
                 beat.last_blocked = std::mem::take(beat.blocked.get_mut());

@@ -407,12 +407,17 @@ impl Engine {
     /// give a reason.
     pub async fn unless_given_up<T>(
         &self,
-        request: Option<(&Deadline, &Stopwatch)>,
+        request: Option<(&crate::Identity, &Stopwatch)>,
         work: impl Future<Output = Flow<T>>,
     ) -> Option<Flow<T>> {
         let end = async {
-            if self.0.pulse.verdict(request).await == Verdict::Overdue {
-                return self.runtime().probe("sql: gave up an overdue request");
+            let watched = request.map(|(identity, stopwatch)| (&*identity.deadline, stopwatch));
+            match self.0.pulse.verdict(watched, request.map(|it| &it.0.canceller)).await {
+                Verdict::Overdue => return self.runtime().probe("sql: gave up an overdue request"),
+                Verdict::Interrupted => {
+                    return self.runtime().probe("sql: gave up an interrupted request");
+                }
+                Verdict::Evicted => {}
             }
             self.runtime().sleep(Duration::from_millis(250)).await;
             self.runtime().probe("sql: gave up a request after an eviction");
@@ -431,7 +436,7 @@ impl Engine {
         duty: impl Future<Output = T>,
     ) -> Option<T> {
         let end = async {
-            self.0.pulse.verdict(Some((deadline, &Stopwatch::default()))).await;
+            self.0.pulse.verdict(Some((deadline, &Stopwatch::default())), None).await;
             self.runtime().sleep(LAST_DUTY).await;
             self.runtime().probe("sql: answered a request before its last duties were done");
         };

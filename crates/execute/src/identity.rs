@@ -8,11 +8,13 @@ use conclave_plan::plan::Expression;
 use conclave_plan::protocol::{ChangeStage, Client, User};
 use conclave_plan::routine::Readings;
 use conclave_plan::stop::Flow;
+use conclave_runtime::Instant;
+use conclave_value::SqlError;
 
 use crate::Canceller;
 use crate::activity::{Activity, Listing, Pid};
 use crate::deadline::Deadline;
-use crate::executor::{HeldCursors, Tenancy};
+use crate::executor::{HeldCursors, Tenancy, timed_out};
 use crate::locks::advisory::AdvisoryLocks;
 use crate::locks::oversight::Excuses;
 use crate::sequence::Drawn;
@@ -44,6 +46,12 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The error of a request that has been given up for a cancel or a timeout.
+    pub fn interruption(&self, now: Instant) -> Option<SqlError> {
+        let is_interrupted = self.deadline.is_interrupted(&self.canceller, now);
+        is_interrupted.then(|| self.canceller.reason().unwrap_or_else(timed_out))
+    }
+
     /// Logs the changes of schema that the session has made.
     pub fn audit(&self, catalog: &Catalog, stage: ChangeStage, client: &mut dyn Client) {
         let mut changes = Vec::from_iter(&catalog.changes);

@@ -569,11 +569,12 @@ impl Session {
         let result = {
             // Pinned here, so that it is not moved again with all that it holds.
             let advance = pin!(script.advance(engine, origin, &mut self.access_set));
-            let request = Some((&*self.identity.deadline, &stopwatch));
+            let request = Some((&self.identity, &stopwatch));
             engine.unless_given_up(request, stopwatch.time(advance)).await
         };
         script.work.transaction.time_with(Stopwatch::default());
-        let result = result.unwrap_or_else(|| Err(script.stop_when_given_up()));
+        let interruption = || self.identity.interruption(engine.runtime().now());
+        let result = result.unwrap_or_else(|| Err(script.stop_when_given_up(interruption())));
         let (mut is_refusal, mut is_released, mut loss) = (false, true, None);
         let (mut ending, mut failed) = match result {
             Ok(ended) => {

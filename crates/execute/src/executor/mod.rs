@@ -334,6 +334,7 @@ impl<'a> Executor<'a> {
         self.work.attempt.is_mode_fixed = true;
         self.enter_stage(Stage::Running);
         self.deadline = self.statement_deadline();
+        self.identity_if_here().inspect(|it| it.deadline.time_out_at(self.deadline));
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
         self.in_use = Default::default();
         self.act_for_session()?;
@@ -365,6 +366,11 @@ impl<'a> Executor<'a> {
     pub fn begin_step(&mut self, replay_patience: Option<Patience>, goes_on: bool) {
         self.may_have_old_catalog = goes_on && replay_patience.is_none();
         self.replay_patience = replay_patience;
+        if let Some(identity) = self.identity_if_here() {
+            let limit = self.work.attempt.configuration.statement_timeout;
+            let limit = limit.filter(|_| replay_patience.is_none());
+            identity.deadline.time_out_at(limit.map(|it| self.engine.runtime().now() + it));
+        }
     }
 
     /// Begins or ends a bulk load, and returns whether one was under way.

@@ -429,6 +429,11 @@ impl Plan {
             && self.uses.routines.is_empty()
     }
 
+    /// Whether nobody could tell that it has been run.
+    pub fn has_no_effect(&self) -> bool {
+        self.is_plain_query() && !self.uses.acts && !self.uses.has_effects
+    }
+
     /// Whether this plan of `catalog` is the one that an earlier `version` gave.
     pub fn is_unchanged_since(&self, version: SchemaVersion, catalog: &Catalog) -> bool {
         catalog.agrees_with(version, &self.basis)

@@ -65,20 +65,27 @@ impl Session {
         deadline.start(since);
         let stopwatch = engine.router().profiler().time_request(chain.began.as_nanos());
         let mut outcome = Outcome::failed(Error::Unavailable);
-        engine
+        let only_reads = !chain.steps.iter().any(|step| chain.may_have_effect(step));
+        deadline.set_interruptible(only_reads && self.identity.locks.is_empty());
+        let limit = self.configuration.statement_timeout;
+        deadline.time_out_at(limit.map(|it| since + it * chain.steps.len() as u32));
+        let is_given_up = engine
             .unless_given_up(
-                Some((deadline, &stopwatch)),
+                Some((&self.identity, &stopwatch)),
                 pin!(self.send(engine, chain, &stopwatch, &mut outcome)),
             )
-            .await;
+            .await
+            .is_none();
 
         let now = engine.runtime().now();
+        let interruption = is_given_up.then(|| self.identity.interruption(now)).flatten();
         let (mut answered, halt) = self.deliver(engine, chain, &outcome, now - since, client);
         self.was_blocked = false;
         if answered == chain.call_count {
             self.chaining.calls_max =
                 self.chaining.calls_max.map(with_margin).filter(|&it| it < CALLS_MAX);
         } else if self.is_idle() {
+            let halt = halt.or(interruption.map(Halt::Failed));
             let halt =
                 halt.unwrap_or_else(|| self.judge_failure(engine, chain, &outcome, answered));
             let (error, count) = self.heed(engine, halt, chain, answered);

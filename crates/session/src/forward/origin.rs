@@ -146,6 +146,9 @@ impl Script {
             let times = (time_left, deadlines.patience(engine));
             let request = self.request(identity, stay, times, forwarding.sends_texts);
             let Some(request) = request else { return Ok(None) };
+            if self.phase == Phase::InDoubt {
+                self.limit_wait_for_outcome(engine, identity);
+            }
             let (place, request) = ((hub, opening.take()), (&request.0[..], request.1));
             let sent = self.send(engine, identity, place, request, deadlines).await;
             if sent.as_ref().is_err_and(Stop::is_conflict) {
@@ -182,6 +185,17 @@ impl Script {
                     }
                 }
             }
+        }
+    }
+
+    /// Only a reader may stop waiting for a hub that was sent its commit, once each of its statements has had its time.
+    fn limit_wait_for_outcome(&self, engine: &Engine, identity: &Identity) {
+        let is_reader = self.is_plain_reader();
+        identity.deadline.set_interruptible(is_reader);
+        if let Some(limit) = self.work.attempt.configuration.statement_timeout.filter(|_| is_reader)
+        {
+            let statements = self.steps.iter().filter(|it| it.is_query()).count() as u32;
+            identity.deadline.time_out_at(Some(engine.runtime().now() + limit * statements.max(1)));
         }
     }
 

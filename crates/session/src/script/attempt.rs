@@ -58,6 +58,7 @@ impl Script {
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<Ended> {
+        origin.as_ref().inspect(|origin| self.allow_interruption(origin.identity));
         self.prepare_attempt(engine, start, access_set).await?;
         let own = origin.as_deref_mut().map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
@@ -275,6 +276,9 @@ async fn prepare_ending(
     if has_answers {
         executor.work.keep_promise(executor.engine, stays).await?;
     }
+    if commits && has_anything_to_commit(executor) {
+        executor.identity_if_here().inspect(|it| it.deadline.set_interruptible(false));
+    }
     if commits && executor.has_effects_to_commit() {
         Box::pin(executor.commit_effects()).await?;
     }
@@ -282,6 +286,13 @@ async fn prepare_ending(
         Some(shown) => Box::pin(executor.prepare_outcome(shown, commits)).await,
         None => Ok(false),
     }
+}
+
+fn has_anything_to_commit(executor: &Executor<'_>) -> bool {
+    executor.work.transaction.has_writes()
+        || executor.has_effects_to_commit()
+        || executor.work.is_bulk_transaction_with_changes()
+        || executor.work.shown_identifier().is_some()
 }
 
 fn only_roll_back(steps: &[Step]) -> bool {

@@ -24,7 +24,7 @@ use conclave_execute::lifetimes::Request;
 use conclave_execute::locks::access::Patience;
 use conclave_execute::work::Work;
 use conclave_plan::protocol::Client;
-use conclave_plan::stop::Stop;
+use conclave_plan::stop::{Abort, Stop};
 use conclave_transaction::Error;
 use conclave_value::SqlError;
 
@@ -235,8 +235,27 @@ impl Script {
     }
 
     /// Why [`Script::advance`] has no result, if it was dropped.
-    pub fn stop_when_given_up(&self) -> Stop {
-        if self.phase == Phase::InDoubt { Error::Unknown } else { Error::Unavailable }.into()
+    pub fn stop_when_given_up(&self, interruption: Option<SqlError>) -> Stop {
+        match interruption {
+            _ if self.phase == Phase::InDoubt && !self.is_plain_reader() => Error::Unknown.into(),
+            Some(error) => Stop::Abort(Abort::Lost(error)),
+            None => Error::Unavailable.into(),
+        }
+    }
+
+    /// Whether it is a whole transaction whose plans show that it has no effect, wherever it runs.
+    pub fn is_plain_reader(&self) -> bool {
+        self.first == 0
+            && self.work.locks.locker().is_none()
+            && self.work.shown_identifier().is_none()
+            && !self.work.transaction.has_writes()
+            && self.steps.iter().all(|step| match step {
+                Step::Execute(run) => match &run.bound {
+                    Some((plan, _)) => plan.has_no_effect(),
+                    None => step.control().is_some(),
+                },
+                _ => step.is_framing(),
+            })
     }
 
     /// For a transaction that cannot go on. Its client sees an error in place of all the answers

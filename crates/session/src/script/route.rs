@@ -106,7 +106,14 @@ impl Script {
                 limits.until = self.deadlines(engine.runtime()).statement;
             }
         }
+        identity.deadline.time_out_at(limits.longest.map(|it| engine.runtime().now() + it));
+        self.allow_interruption(identity);
         self.work.transaction.limit_waits(limits);
+    }
+
+    /// Lets a timeout or a cancel end any other wait too, until the transaction may commit.
+    pub(super) fn allow_interruption(&self, identity: &Identity) {
+        identity.deadline.set_interruptible(!self.has_savepoints);
     }
 
     /// Words the loss of a transaction that has given up such a wait, for this `reason` or else for its timeout.

@@ -576,13 +576,84 @@ fn known_issue_each_statement_of_a_request_has_its_own_time_to_wait() {
 }
 
 #[test]
-#[should_panic(expected = "it has outlasted its timeout")]
-fn known_issue_a_report_heeds_its_timeout_beside_a_paused_instance() {
+fn a_report_heeds_its_timeout_beside_a_paused_instance() {
     simulate(0..1, async |world| {
         let (_cluster, mut client) = behind_a_paused_instance(&world, 0).await;
         client.run("SET statement_timeout = 200").await;
         let report = client.query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE credits");
         let answer = world.runtime().timeout(Duration::from_secs(1), report).await;
-        assert!(answer.is_ok(), "it has outlasted its timeout");
+        assert_eq!(answer.expect("it has outlasted its timeout"), Err("57014".into()));
+    });
+}
+
+/// Each case has what precedes it, and how often it has been called before.
+#[test]
+fn whatever_cannot_have_committed_heeds_a_timeout_and_a_cancel_beside_a_paused_hub() {
+    const READ: &str = "SELECT n FROM t WHERE id = 1";
+    const CASES: [(&str, usize, &str); 9] = [
+        ("", 0, READ),
+        ("", 6, READ),
+        ("", 0, "SELECT sum(n) FROM t"),
+        ("", 0, "BEGIN; SELECT n FROM t WHERE id = 1; COMMIT"),
+        ("BEGIN READ ONLY", 0, READ),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1", 0, READ),
+        ("BEGIN; DECLARE c CURSOR FOR TABLE t", 0, "FETCH 2 c"),
+        ("BEGIN", 0, "UPDATE t SET n = 1 WHERE id = 2"),
+        ("BEGIN", 0, "CREATE TABLE copy AS TABLE t"),
+    ];
+    let coverage = simulate(0..2 * CASES.len() as u64, async |world| {
+        let seed = world.seed() as usize;
+        let ((before, calls, text), cancels) = (CASES[seed / 2 % CASES.len()], seed % 2 == 1);
+        let (cluster, mut client, _) = crate::remote_sessions::hot_table(&world).await;
+        for _ in 0..calls {
+            client.call(text).await.unwrap();
+        }
+        client.run(before).await;
+        client.run(if cancels { "" } else { "SET statement_timeout = 100" }).await;
+        cluster.node(2).pause();
+        cluster.node(3).pause();
+        let canceller = client.session.canceller().clone();
+        let cancel = async {
+            world.sleep(Duration::from_millis(100)).await;
+            cancels.then(|| canceller.cancel());
+        };
+        let runtime = world.runtime();
+        let call = runtime.timeout(Duration::from_millis(450), client.call(text));
+        let answer = join(call, cancel).await.0;
+        let answer = answer.unwrap_or_else(|_| panic!("it has outlasted its limit: {text}"));
+        // Now and then it has all that it needs.
+        assert!(answer.as_ref().err().is_none_or(|it| it == "57014"), "{text}: {answer:?}");
+        cluster.node(2).resume();
+        cluster.node(3).resume();
+        client.run("ROLLBACK; RESET statement_timeout").await;
+        assert_eq!(client.run("SELECT n FROM t WHERE id = 2").await, "0");
+    });
+    coverage.assert_reached(&["sql: gave up an interrupted request"]);
+}
+
+#[test]
+fn a_commit_that_a_paused_hub_may_make_outwaits_a_timeout_and_a_cancel() {
+    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    simulate(0..4, async |world| {
+        let (cluster, mut client, _) = crate::remote_sessions::hot_table(&world).await;
+        let calls = 6 * (world.seed() as usize % 2);
+        for _ in 0..calls {
+            client.call(ADD).await.unwrap();
+        }
+        client.run("SET statement_timeout = 100").await;
+        cluster.node(3).pause();
+        let canceller = client.session.canceller().clone();
+        let resume = async {
+            world.sleep(Duration::from_millis(100)).await;
+            (world.seed() >= 2).then(|| canceller.cancel());
+            world.sleep(Duration::from_millis(400)).await;
+            cluster.node(3).resume();
+        };
+        let answer = join(client.call(ADD), resume).await.0;
+        assert!(answer.as_ref().err().is_none_or(|it| it == "57014"), "{answer:?}");
+        world.sleep(Duration::from_secs(1)).await;
+        client.run("RESET statement_timeout").await;
+        let count = calls + usize::from(answer.is_ok());
+        assert_eq!(client.run("SELECT n FROM t WHERE id = 1").await, count.to_string());
     });
 }
