@@ -369,9 +369,18 @@ impl Operator<'_> {
         loop {
             let status =
                 Status::collect(self.runtime, &self.deployment, &Default::default()).await?;
-            let Some(disk) = status.disks.iter().find(|it| it.logs == Some(Logs::Refilling)) else {
+            let may_lack_logs = |logs| matches!(logs, Some(Logs::Refilling | Logs::Unknown));
+            let Some(disk) = status.disks.iter().find(|it| may_lack_logs(it.logs)) else {
                 return Ok(());
             };
+            if let Some(control) = status.earlier_control_node() {
+                eprintln!(
+                    "Disk {} may lack logs until instance {control}, the control node, runs this release. \
+                     Change no other vote disk before then.",
+                    disk.id
+                );
+                return Ok(());
+            }
             if reported != Some(disk.id) && self.runtime.now() - reported_at >= REPORT_PERIOD {
                 eprintln!("Waiting: disk {} is catching up on the logs.", disk.id);
                 (reported_at, reported) = (self.runtime.now(), Some(disk.id));
@@ -422,6 +431,10 @@ pub fn describe(progress: &Rebalancing) -> String {
     let emptying: String = leaving.iter().map(|disk| format!(", emptying disk {disk}")).collect();
     let outlook = match obstacle {
         Some(obstacle) if !progress.has_begun() => return format!("Repair is stuck: {obstacle}."),
+        // Nothing can check the files of a load before it has committed.
+        Some(obstacle @ Obstacle::LastCopy(_)) => format!(
+            "Waiting. If a bulk load is open, this goes on by itself 10 s after its end. If none is, {obstacle}"
+        ),
         Some(obstacle) => format!("Waiting: {obstacle}"),
         None => {
             let left = Duration::from_secs((total.0 - moved.0).div_ceil(rate.0));

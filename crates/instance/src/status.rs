@@ -259,6 +259,12 @@ pub struct EpochStatus {
 }
 
 impl Status {
+    /// The control node, if it runs a release that cannot tell when a vote disk has the logs.
+    pub fn earlier_control_node(&self) -> Option<NodeId> {
+        let control = self.instances.iter().find(|it| Some(it.id) == self.control)?;
+        (control.newest_level? < Level::V0_7).then_some(control.id)
+    }
+
     /// Asks every disk and every instance. Those that are silent cost one timeout between them.
     pub async fn collect(
         runtime: &Runtime,
@@ -268,8 +274,8 @@ impl Status {
         let config = &deployment.config;
         let (mut seen, reports) = ask_everyone(runtime, deployment, settings).await?;
         let control = reports.values().flatten().find(|report| report.storage.is_some());
-        let knows_logs = seen.view.as_mut().is_some_and(|view| logs::learn_from(view, control));
-        let logs_on = |disk| Logs::on(disk, &seen, knows_logs);
+        let word = logs::learn_from(&mut seen, control);
+        let logs_on = |disk| Logs::on(disk, &seen, word);
         let storage = control.and_then(|report| report.storage.as_ref());
         let usage = storage.map_or(&[][..], |storage| &storage.disks);
         let disks = seen.view.as_ref().map_or(config.disks.clone(), |view| config.disks_in(view));
@@ -316,7 +322,7 @@ impl Status {
             vote_majority: seen.has_vote_majority,
             tolerance: Tolerance::now(
                 &Vec::from_iter(disks.iter().filter(is_added).cloned()),
-                |disk| logs_on(disk).is_none_or(|logs| logs == Logs::Whole),
+                |disk| logs_on(disk).map_or(seen.view.is_some(), Logs::counts),
                 is_all_mirrored(&seen),
             ),
             instances,

@@ -369,6 +369,15 @@ fn about_disk(status: &Status, disk: &DiskStatus) -> Option<String> {
         _ if disk.logs == Some(Logs::Refilling) && disk.resync.is_none() => {
             "is catching up on the logs. Do not stop or swap another vote disk meanwhile.".into()
         }
+        (None, DiskState::Online)
+            if disk.logs == Some(Logs::Unknown)
+                && let Some(control) = status.earlier_control_node() =>
+        {
+            format!(
+                "may lack logs since a vote disk was swapped or moved. Instance {control} is the control node, and its \
+                 release cannot tell. Restart it with this release before you stop or swap another vote disk."
+            )
+        }
         _ if disk.logs == Some(Logs::Suspended) => {
             "is slow, and takes no logs for now. Look at its device and its link.".into()
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use conclave_backup::{Contents, Goal, Manifest, Route, Store};
 use conclave_instance::admin::{Error, Session};
 use conclave_instance::homes::{GroupStatus, Restraint};
-use conclave_instance::status::Status;
+use conclave_instance::status::{DiskState, Logs, Status};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, Process, World, catch_bug, simulate};
@@ -335,5 +335,39 @@ fn an_unfinished_format_can_be_started_over_at_any_level() {
         cluster.install(&cluster.node(1), second);
         world.within(PATIENCE, cluster.whole()).await;
         assert_eq!(cluster.status().await.level, Some(second));
+    });
+}
+
+#[test]
+fn no_swapped_vote_disk_counts_on_the_word_of_an_earlier_release() {
+    simulate(0..2, async |world| {
+        let cluster = start(&world).await;
+        let logs_of =
+            |status: &Status| Vec::from_iter(status.disks.iter().filter_map(|it| it.logs));
+        let voter = cluster.status().await.disks.iter().find(|it| it.vote).unwrap().id;
+        cluster.install(&cluster.disk(voter.0), NEW);
+        settle(&cluster).await;
+        let status = cluster.status().await;
+        assert!(!status.tolerance.is_reduced, "a rolling upgrade would wait: {status:?}");
+        assert!(logs_of(&status).iter().all(|it| *it == Logs::Kept));
+
+        crate::operator::blank(&cluster, voter.0, false);
+        cluster.disk(voter.0).revive();
+        settle(&cluster).await;
+        let status = cluster.status().await;
+        let swapped = status.disks.iter().find(|it| it.id == voter).unwrap();
+        assert_eq!((swapped.state, swapped.logs), (DiskState::Online, Some(Logs::Unknown)));
+        assert!(status.tolerance.is_reduced && status.earlier_control_node().is_some());
+
+        while let Some(control) = cluster.status().await.earlier_control_node() {
+            cluster.install(&cluster.node(control.0), NEW);
+            settle(&cluster).await;
+        }
+        let are_whole = async {
+            while logs_of(&cluster.status().await).iter().any(|it| *it != Logs::Whole) {
+                world.sleep(SECOND).await;
+            }
+        };
+        world.within(PATIENCE, are_whole).await;
     });
 }
