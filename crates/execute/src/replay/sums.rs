@@ -24,6 +24,8 @@ pub struct RowSums {
     /// The table's bit, if rows have been deleted, and if rows have been inserted or updated.
     emptied: u64,
     filled: u64,
+    /// The same if rows have been inserted.
+    grown: u64,
 }
 
 /// Of one run. A rollback to a savepoint restores them.
@@ -39,6 +41,8 @@ pub struct Writes {
     phase: u64,
     /// The bits of the tables that have got new rows in this phase.
     filled: u64,
+    /// The bits of the tables that it has inserted into.
+    grown: u64,
 }
 
 type Columns<'a> = SmallVec<[(usize, &'a Value); 16]>;
@@ -83,7 +87,7 @@ impl RowSums {
         let moves =
             |(old, new): &(&[Value], &[Value])| table.key.iter().any(|&at| old[at] != new[at]);
         let moved = old.zip(new).filter(moves).map_or(0, |_| hash_of(&(sum, images)));
-        Self { sum, moved, images, emptied, filled }
+        Self { sum, moved, images, emptied, filled, grown: if old.is_none() { bit } else { 0 } }
     }
 
     pub(crate) fn include(&mut self, other: Self) {
@@ -92,6 +96,7 @@ impl RowSums {
         self.images = self.images.wrapping_add(other.images);
         self.emptied |= other.emptied;
         self.filled |= other.filled;
+        self.grown |= other.grown;
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -114,7 +119,11 @@ impl Writes {
             self.begin_phase();
         }
         self.filled |= changes.filled;
+        self.grown |= changes.grown;
         self.images = self.images.wrapping_add(changes.images);
+        if changes.moved != 0 {
+            self.weigh(changes.moved);
+        }
     }
 
     pub(super) fn add(&mut self, hash: u64) {
@@ -125,9 +134,6 @@ impl Writes {
     pub(super) fn add_changes(&mut self, changes: RowSums) {
         self.enter(&changes);
         self.add(changes.sum);
-        if changes.moved != 0 {
-            self.weigh(changes.moved);
-        }
     }
 
     /// Must follow `add_changes` for a row that release 0.6 would have deferred, so that both come to the same `unordered`.
@@ -136,16 +142,24 @@ impl Writes {
         self.deferred = self.deferred.wrapping_add(change.sum);
     }
 
-    /// Its values may be worked out again, but not whether it is made, nor to which row.
+    /// Its values may be worked out again, but not whether it is made, to which row, nor under which key that ends up.
+    /// The table `is_shared` unless the transaction has written it anew.
     pub(super) fn add_deferred(
         &mut self,
-        table: &Table,
+        (table, is_shared): (&Table, bool),
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) {
         let change = RowSums::of(table, old, new);
         self.enter(&change);
-        self.weigh(hash_of(&(&table.name, old.map(|it| key_of(table, it)), new.is_some())));
+        // An opaque key is the same in each run, unless the transaction may have made it.
+        let key_lasts = !table.key.is_empty()
+            || (is_shared && self.grown & (change.filled | change.emptied) == 0);
+        let identity = old.map(|old| match key_lasts {
+            true => table.key_positions().map(|at| (at, &old[at])).collect(),
+            false => columns(table, old, |_| true),
+        });
+        self.weigh(hash_of(&(&table.name, identity, new.is_some())));
         self.deferred = self.deferred.wrapping_add(change.sum);
         self.images = self.images.wrapping_add(change.sum);
     }

@@ -77,8 +77,9 @@ impl Work {
         if new.or(old).is_none() {
             return;
         }
+        let is_shared = is_deferred && self.shares_trees_of(table);
         match self.sums() {
-            Some(sums) if is_deferred => sums.add_deferred(table, old, new),
+            Some(sums) if is_deferred => sums.add_deferred((table, is_shared), old, new),
             Some(sums) => sums.add_changes(RowSums::of(table, old, new)),
             None => {}
         }

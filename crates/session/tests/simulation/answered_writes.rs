@@ -188,3 +188,29 @@ fn rows_that_pass_through_one_key_do_not_trade_places() {
         vec![vec!["UPDATE booked SET n = id".to_owned(), either(&both(1, 2), &both(2, 1))]]
     });
 }
+
+#[test]
+fn a_deferred_change_keeps_its_row_and_its_key() {
+    assert_bound_to_the_rate(|| {
+        let changes = [
+            "UPDATE booked SET id = 10 + (SELECT n FROM rate) WHERE id = 1",
+            "UPDATE booked SET id = 10 * (SELECT n FROM rate) - 9 WHERE id = 1",
+            "UPDATE heap SET n = 5 WHERE id = (SELECT n FROM rate)",
+            "DELETE FROM heap WHERE id = (SELECT n FROM rate)",
+            "INSERT INTO heap VALUES (3, 0), (4, 0); UPDATE heap SET n = 5 WHERE id = 2 + (SELECT n FROM rate)",
+        ];
+        changes.map(|it| vec!["SET LOCAL defer_updates = on".to_owned(), it.to_owned()]).into()
+    });
+}
+
+#[test]
+fn a_deferred_update_of_a_row_without_a_key_is_worked_out_again() {
+    simulate(0..2, async |world| {
+        let cluster = start(&world).await;
+        let (mut a, mut b) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        a.run(SETUP).await;
+        a.run("BEGIN; SET LOCAL defer_updates = on; UPDATE heap SET n = n + 1 WHERE id = 1").await;
+        b.run("UPDATE heap SET n = n + 10 WHERE id = 1").await;
+        assert_eq!(a.run("COMMIT; SELECT n FROM heap WHERE id = 1").await, "11");
+    });
+}
