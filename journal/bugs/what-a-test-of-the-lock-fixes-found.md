@@ -15,4 +15,4 @@ The last two show that checking afterwards leaves ever narrower bugs. The design
 
 The tests of the three undone parts were changed to match: two lost their case with a default, and two cases are now expected to fail. So a `setval` to a value that a default has drawn can set the sequence back over others' draws, as in PostgreSQL and in 0.6.0.
 
-**A second test** found two more, which are open. A default's draw between `nextval` and `setval` drops the reservation, as in 0.6.0. And since a look no longer replaces a draw, `setval` to beyond `last_value` gets 40001 if another session has drawn since this one's `nextval`.
+**A second test** found two more, which have [since been mended](a-default-dropped-a-reservation.md). A default's draw between `nextval` and `setval` drops the reservation, as in 0.6.0. And since a look no longer replaces a draw, `setval` to beyond `last_value` gets 40001 if another session has drawn since this one's `nextval`.

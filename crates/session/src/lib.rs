@@ -642,8 +642,9 @@ impl Session {
         if has_committed && work.attempt.catalog.is_private {
             self.identity.audit(&work.attempt.catalog, ChangeStage::Committed, client);
         }
-        if !self.identity.locks.is_empty() {
-            work.note_draw_under_lock();
+        match self.identity.locks.is_empty() {
+            true => self.identity.drawn.end_blocks(),
+            false => work.carry_blocks(&mut self.identity.drawn),
         }
         self.identity.drawn.absorb(take(&mut work.attempt.drawn));
         self.identity.keep_cursors(work, has_committed);

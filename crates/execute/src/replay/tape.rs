@@ -381,6 +381,31 @@ impl Draws {
         self.tracks.iter().find(|track| track.source == source).map_or((0, 0), |it| it.position)
     }
 
+    /// The last of the values `first`, `first + step`, … that this run has taken one after another, from `start` on.
+    pub(crate) fn end_of_series(
+        &self,
+        (source, start): (Source, Position),
+        first: i64,
+        step: i64,
+    ) -> Option<i64> {
+        let track = self.tracks.iter().find(|it| it.source == source)?;
+        let mut last = None;
+        for (at, series) in track.series.iter().enumerate().take(track.position.0 + 1).skip(start.0)
+        {
+            let begin = if at == start.0 { start.1 } else { 0 };
+            let end = if at == track.position.0 { track.position.1 } else { series.count };
+            if begin >= end {
+                continue;
+            } else if series.value(begin) != last.map_or(first, |it: i64| it.wrapping_add(step)) {
+                break;
+            } else if series.step != step && end - begin > 1 {
+                return Some(series.value(begin));
+            }
+            last = Some(series.value(end - 1));
+        }
+        last
+    }
+
     /// Whether it has values of which a later one tells of a later moment.
     pub fn has_ordered_values(&self) -> bool {
         self.tracks.iter().any(|it| matches!(it.source, Source::Clock | Source::Sequence(_)))
@@ -485,6 +510,20 @@ impl Draws {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_series_ends_at_the_first_gap_wherever_it_starts() {
+        let values = [5, 9, 10, 11, 12, 14, 16, 17, 30, 31];
+        let mut draws = Draws::default();
+        let starts = values.map(|value| {
+            let start = draws.position(Source::Clock);
+            draws.record(Source::Clock, value);
+            (start, value)
+        });
+        let ends = starts.map(|(at, first)| draws.end_of_series((Source::Clock, at), first, 1));
+        assert_eq!(ends, [5, 12, 12, 12, 12, 14, 17, 17, 31, 31].map(Some));
+        assert_eq!(draws.end_of_series((Source::Clock, (0, 0)), 4, 1), None);
+    }
 
     #[test]
     fn draws_are_repeated_up_to_wherever_the_rest_was_forgotten() {

@@ -24,7 +24,7 @@ use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::draw::Supplies;
-pub(crate) use self::set::Sightings;
+pub(crate) use self::set::{Origin, Sightings};
 use crate::executor::Executor;
 
 /// What `currval` and `lastval` answer from.
@@ -32,8 +32,8 @@ use crate::executor::Executor;
 pub struct Drawn {
     values: Vec<(SequenceId, i64)>,
     /// Of the last `nextval`.
-    latest: Option<SequenceId>,
-    /// Of each sequence, the last that a call has drawn, if the session had an advisory lock.
+    pub(crate) latest: Option<SequenceId>,
+    /// Of each sequence, the last value of the block that a call has begun, for as long as the session has an advisory lock.
     locked: BTreeMap<SequenceId, i64>,
     /// There was a `DISCARD`.
     pub forgets_earlier: bool,
@@ -84,12 +84,22 @@ impl Drawn {
             && !self.forgets_earlier
     }
 
+    /// For a session that has no advisory lock.
+    pub fn end_blocks(&mut self) {
+        self.locked.clear();
+    }
+
     /// Adds what a later transaction has drawn.
     pub fn absorb(&mut self, later: Self) {
         if later.forgets_earlier {
             *self = Self::default();
         }
-        later.values.into_iter().for_each(|(id, value)| self.note(id, value));
+        for (id, value) in later.values {
+            self.note(id, value);
+            // A hub tells only its last value. Nobody else's lies between two neighbours.
+            let end = self.locked.get_mut(&id).filter(|end| end.abs_diff(value) == 1);
+            end.into_iter().for_each(|end| *end = value);
+        }
         self.latest = later.latest.or(self.latest);
         self.locked.extend(later.locked);
     }
@@ -165,7 +175,7 @@ impl Drawing<'_, '_> {
             }
             None if naming == Naming::Call => Box::pin(self.draw_by_call(&sequence)).await?,
             None => {
-                self.executor.work.attempt.effects.sightings.forget(sequence.id);
+                self.executor.work.attempt.effects.sightings.forget_look(sequence.id);
                 self.draw_shared(&sequence).await?
             }
         };

@@ -7,6 +7,10 @@
 //! A `setval` that goes on from a value which the run has seen may be *reserving* the values that it skips,
 //! as in `setval(s, nextval(s) + 99)`. The master refuses it if others have drawn those. The transaction then
 //! runs again, and this time the draws of others pause between the two calls.
+//!
+//! Nothing shows which value a `setval` goes on from, unless its own text does. **So a call of `nextval` begins a block, and only
+//! the next call or a `setval` ends it.** Neither a look nor a default's draw does. The block goes on through the
+//! transaction's own draws, which the tape has, up to the first gap.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,21 +25,30 @@ use smallvec::SmallVec;
 use super::{definition_of, stop_for};
 use crate::replay::outside::Grounds;
 use crate::replay::tape::{Draws, Position, Source};
-use crate::sequence::Drawing;
+use crate::sequence::{Drawing, Drawn};
 use crate::work::Work;
 
 /// A pause may last this long, and twice what the lost run took between its two calls.
 const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
 
-/// The last that one run has seen of each shared sequence. What it has stored since does not matter.
+/// Of each shared sequence, one run's last call of `nextval`, and its last look if it has not drawn since.
 #[derive(Default)]
 pub(crate) struct Sightings(SmallVec<[Sighting; 1]>);
+
+/// What the text of a `setval` shows of its value.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Unknown,
+    /// It is `last_value`, or a sum with that.
+    Look,
+}
 
 type Track = (Source, Position);
 
 #[derive(Clone, Copy)]
 struct Sighting {
     id: SequenceId,
+    increment: i64,
     place: Place,
     /// Where it is on the tape.
     track: Track,
@@ -47,6 +60,12 @@ struct Sighting {
 impl Sighting {
     fn is_draw(&self) -> bool {
         matches!(self.track.0, Source::Sequence(_))
+    }
+
+    /// A draw, with those that have followed it without a gap.
+    fn extended(self, draws: &Draws) -> Self {
+        let end = draws.end_of_series(self.track, self.place.last, self.increment);
+        Self { place: end.filter(|_| self.is_draw()).map_or(self.place, Place::after), ..self }
     }
 
     /// The first value that a move to `place` takes to be unused, if it is not meant to go back.
@@ -63,8 +82,18 @@ impl Sighting {
 }
 
 impl Sightings {
-    pub(super) fn forget(&mut self, id: SequenceId) {
+    pub(super) fn forget_look(&mut self, id: SequenceId) {
+        self.0.retain(|it| it.id != id || it.is_draw());
+    }
+
+    /// Forgets the sequence, and returns what a `setval` in this statement may go on from.
+    fn take(&mut self, id: SequenceId, origin: Origin, statement: u32) -> Option<Sighting> {
+        let find =
+            |is_draw| self.0.iter().copied().find(|it| it.id == id && it.is_draw() == is_draw);
+        let named = find(false).filter(|it| origin == Origin::Look && it.statement == statement);
+        let found = named.or(find(true)).or(find(false));
         self.0.retain(|it| it.id != id);
+        found
     }
 }
 
@@ -76,7 +105,26 @@ impl Work {
     /// For a session that keeps an advisory lock: its next transaction may go on from this one's last draws.
     pub fn note_draw_under_lock(&mut self) {
         let draws = self.attempt.effects.sightings.0.iter().filter(|it| it.is_draw());
-        self.attempt.drawn.locked = draws.map(|it| (it.id, it.place.last)).collect();
+        let ends = draws.map(|it| (it.id, it.extended(&self.tape.draws).place.last));
+        self.attempt.drawn.locked.extend(ends);
+    }
+
+    /// The same at its origin, where the blocks that the `session` has begun earlier go on, or end with a `setval` or an `ALTER`.
+    pub fn carry_blocks(&mut self, session: &mut Drawn) {
+        session.locked.retain(|&id, last| {
+            if let Some(sequence) = self.attempt.catalog.sequence_by_id(id) {
+                *last = self.end_of_carried_block(sequence, *last);
+            }
+            self.tape.draws.position(Source::Setting(id)) == Position::default()
+                && self.attempt.drawn.own.values().all(|(own, _)| *own != id)
+        });
+        self.note_draw_under_lock();
+    }
+
+    fn end_of_carried_block(&self, sequence: &Sequence, last: i64) -> i64 {
+        let (start, step) =
+            ((Source::Sequence(sequence.tree), Position::default()), sequence.increment);
+        self.tape.draws.end_of_series(start, last.wrapping_add(step), step).unwrap_or(last)
     }
 }
 
@@ -85,17 +133,16 @@ impl Drawing<'_, '_> {
         (source, self.executor.work.tape.draws.position(source))
     }
 
-    fn note_sighting(&mut self, id: SequenceId, place: Place, track: Track) {
-        let attempt = &mut self.executor.work.attempt;
+    fn note_sighting(&mut self, sequence: &Sequence, place: Place, track: Track) {
+        let (attempt, &Sequence { id, increment, .. }) =
+            (&mut self.executor.work.attempt, sequence);
         let (statement, sightings) = (attempt.statement, &mut attempt.effects.sightings);
-        let earlier = sightings.0.iter().find(|it| it.id == id && it.is_draw());
-        // A look at `last_value` does not end the reservation that a draw may have begun.
-        if earlier.is_some() && !matches!(track.0, Source::Sequence(_)) {
-            return;
-        }
+        sightings.forget_look(id);
+        let is_draw = matches!(track.0, Source::Sequence(_));
+        let earlier = sightings.0.iter().position(|it| it.id == id && is_draw);
+        let earlier = earlier.map(|it| sightings.0.swap_remove(it));
         let at = earlier.map_or_else(|| self.executor.engine.runtime().now(), |it| it.at);
-        sightings.forget(id);
-        sightings.0.push(Sighting { id, place, track, statement, at });
+        sightings.0.push(Sighting { id, increment, place, track, statement, at });
     }
 
     /// Draws a value that a `setval` may go on from.
@@ -103,7 +150,7 @@ impl Drawing<'_, '_> {
         self.lock_what_was_altered(sequence).await?;
         let track = self.track_of(Source::Sequence(sequence.tree));
         let value = self.draw_shared(sequence).await?;
-        self.note_sighting(sequence.id, Place::after(value), track);
+        self.note_sighting(sequence, Place::after(value), track);
         Ok(value)
     }
 
@@ -123,7 +170,7 @@ impl Drawing<'_, '_> {
             Some(place) => place,
             None => self.look_anew(sequence).await?,
         };
-        self.note_sighting(sequence.id, place, track);
+        self.note_sighting(sequence, place, track);
         Ok(place)
     }
 
@@ -181,7 +228,13 @@ impl Drawing<'_, '_> {
         Ok(place)
     }
 
-    pub(crate) async fn set_value(&mut self, name: &str, value: i64, is_called: bool) -> Flow<i64> {
+    pub(crate) async fn set_value(
+        &mut self,
+        name: &str,
+        place: Place,
+        origin: Origin,
+    ) -> Flow<i64> {
+        let Place { last: value, is_called } = place;
         let sequence = self.sequence(name, &[Privilege::Update])?;
         self.executor.refuse_change_if_read_only("setval()", &sequence.name)?;
         let Sequence { name, minimum, maximum, id, tree, .. } = &*sequence;
@@ -193,7 +246,6 @@ impl Drawing<'_, '_> {
             );
         }
         self.executor.work.note_sequence_in_bulk_transaction(*tree);
-        let place = Place { last: value, is_called };
         // A place beyond the limits that others know goes with the `ALTER SEQUENCE` which has widened them.
         let is_private = self.executor.work.attempt.drawn.own.contains_key(tree)
             || (self.executor.catalog().is_private
@@ -201,7 +253,7 @@ impl Drawing<'_, '_> {
         if is_private {
             self.set_privately(&sequence, place).await?;
         } else {
-            self.set_shared(&sequence, place).await?;
+            self.set_shared(&sequence, place, origin).await?;
         }
         if is_called {
             self.executor.work.attempt.drawn.note(*id, value);
@@ -209,13 +261,18 @@ impl Drawing<'_, '_> {
         Ok(value)
     }
 
-    async fn set_shared(&mut self, sequence: &Arc<Sequence>, place: Place) -> Flow<()> {
+    async fn set_shared(
+        &mut self,
+        sequence: &Arc<Sequence>,
+        place: Place,
+        origin: Origin,
+    ) -> Flow<()> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
-        let sightings = &mut self.executor.work.attempt.effects.sightings;
-        let sighting = sightings.0.iter().find(|it| it.id == sequence.id).copied();
-        sightings.forget(sequence.id);
+        let Work { attempt, tape, .. } = &mut *self.executor.work;
+        let sighting = attempt.effects.sightings.take(sequence.id, origin, attempt.statement);
+        let sighting = sighting.map(|it| it.extended(&tape.draws));
         if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
             self.executor
                 .engine
@@ -244,8 +301,13 @@ impl Drawing<'_, '_> {
             (None, Some(seen)) => {
                 seen.first_unused(sequence, place, self.executor.work.attempt.statement)
             }
-            (None, None) => self.first_unused_by_session(sequence, place)?,
+            (None, None) => None,
         };
+        let has_own_basis = sighting.is_some_and(|it| it.is_draw() || origin == Origin::Look);
+        let is_first = track.1 == Position::default();
+        let carried = self.first_unused_by_session(sequence, place)?;
+        let carried = carried.filter(|_| is_first && superseded.is_none() && !has_own_basis);
+        let (unused, sighting) = (carried.or(unused), sighting.filter(|_| carried.is_none()));
         // A value beyond the limits is nobody's.
         let unused =
             unused.filter(|it| (sequence.minimum.into()..=sequence.maximum.into()).contains(it));
@@ -327,12 +389,9 @@ impl Drawing<'_, '_> {
     /// For a session that reserves values in two transactions, under an advisory lock.
     fn first_unused_by_session(&self, sequence: &Sequence, place: Place) -> Flow<Option<i128>> {
         let (session, definition) = (self.executor.identity()?, definition_of(sequence));
-        let is_last = |last: &i64| {
-            !session.locks.is_empty()
-                && session.drawn.locked.get(&sequence.id) == Some(last)
-                && self.executor.work.attempt.drawn.value_of(sequence.id).is_none()
-        };
-        let seen = session.drawn.value_of(sequence.id).filter(is_last).map(Place::after);
+        let last = session.drawn.locked.get(&sequence.id).filter(|_| !session.locks.is_empty());
+        let seen =
+            last.map(|&it| Place::after(self.executor.work.end_of_carried_block(sequence, it)));
         let goes_on = |seen: &Place| !seen.has_given(&definition, place.next(&definition));
         Ok(seen.filter(goes_on).map(|seen| seen.next(&definition)))
     }

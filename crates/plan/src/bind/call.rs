@@ -1,7 +1,8 @@
 //! Binds calls of functions and procedures.
 
 use conclave_syntax::ast::{
-    Expr, ExprKind, FunctionCall, Privilege, TypeName, schema_of, unqualified,
+    Expr, ExprKind, FunctionCall, Privilege, QueryBody, SelectItem, TypeName, schema_of,
+    unqualified,
 };
 use conclave_syntax::quote_identifier;
 use conclave_types::Level;
@@ -246,7 +247,12 @@ impl Binder<'_> {
         };
         Ok(Called::Value(match BUILTINS.iter().find(fits) {
             Some(&(_, parameters, result, builtin)) => {
-                let builtin = self.note_sequence(builtin, &arguments);
+                let builtin = match self.note_sequence(builtin, &arguments) {
+                    Builtin::SetValue if call.arguments.get(1).is_some_and(goes_on_from_a_look) => {
+                        Builtin::SetValueFromLook
+                    }
+                    other => other,
+                };
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
             }
@@ -758,5 +764,22 @@ fn has_function_for_cast(from: Type, to: Type) -> bool {
         (Int4 | Int8, Bit) | (Bool | Inet, Varchar | Char) => false,
         (Xid8, _) => to.is_string(),
         _ => to != Varchar || from.internal_name() != "char",
+    }
+}
+
+/// Whether it is a sequence's `last_value`, perhaps with something added.
+fn goes_on_from_a_look(value: &Expr) -> bool {
+    match &value.kind {
+        ExprKind::Column { name, .. } => name == "last_value",
+        ExprKind::Function(call) => unqualified(&call.name) == "pg_sequence_last_value",
+        ExprKind::Cast(inner, ..) => goes_on_from_a_look(inner),
+        ExprKind::Operator { symbol, left: Some(left), right } => match symbol.as_str() {
+            "+" => goes_on_from_a_look(left) || goes_on_from_a_look(right),
+            "-" => goes_on_from_a_look(left),
+            _ => false,
+        },
+        ExprKind::Subquery(query) => matches!(&query.body, QueryBody::Select(select)
+            if matches!(&select.items[..], [SelectItem::Expr { expr, .. }] if goes_on_from_a_look(expr))),
+        _ => false,
     }
 }

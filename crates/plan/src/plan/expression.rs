@@ -120,6 +120,7 @@ impl Task {
                     | NextValue
                     | StoredNextValue
                     | SetValue
+                    | SetValueFromLook
                     | Notify
                     | SetSetting
                     | CancelBackend
@@ -147,6 +148,8 @@ pub enum Builtin {
     /// The last value that anybody has drawn.
     SequencePlace,
     SetValue,
+    /// Its value is written as `last_value`, or as a sum with that.
+    SetValueFromLook,
     CurrentSetting,
     SetSetting,
     CurrentUser,

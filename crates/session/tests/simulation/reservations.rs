@@ -315,3 +315,65 @@ fn a_stored_draw_under_an_advisory_lock_reserves_no_value_of_another() {
         assert_eq!(a.refusal(&format!("SELECT setval('s', {first} + 99)")).await, "40001");
     });
 }
+
+/// Each step is the reserver's own, or else another session's draw. Then it reserves a hundred values from its first.
+#[test]
+fn only_the_draw_of_another_fails_a_reservation_whatever_lies_between_the_two_calls() {
+    const OTHER: &str = "SELECT nextval('s')";
+    const LOAD: &str = "INSERT INTO t SELECT FROM generate_series(1, 20)";
+    const LOOK: &str = "SELECT last_value FROM s";
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        let brackets =
+            [("BEGIN", "COMMIT"), ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)")];
+        let steps = ["", INSERT, LOAD, LOOK, OTHER];
+        for (begin, end) in brackets {
+            for between in steps.iter().flat_map(|&first| steps.map(|second| [first, second])) {
+                a.run(begin).await;
+                let first = a.run("SELECT nextval('s')").await;
+                for step in between.into_iter().filter(|it| !it.is_empty()) {
+                    if step == OTHER { &mut b } else { &mut a }.run(step).await;
+                }
+                let error = a.query(&format!("SELECT setval('s', {first} + 99)")).await.err();
+                let expected = between.contains(&OTHER).then_some("40001");
+                assert_eq!(error.as_deref(), expected, "{begin}: {between:?}");
+                a.run(end).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_setval_that_is_written_to_go_on_from_a_look_reserves_nothing_of_an_earlier_draw() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        for (call, error) in [
+            ("setval('s', (SELECT last_value FROM s) + 100)", None),
+            ("setval('s', 100 + last_value) FROM s", None),
+            ("setval('s', pg_sequence_last_value('s')::bigint + 100)", None),
+            ("setval('s', greatest(@ + 99, last_value)) FROM s", Some("40001")),
+            ("setval('s', @ + 99) FROM s WHERE last_value > 0", Some("40001")),
+        ] {
+            let first = a.run("BEGIN; SELECT nextval('s')").await;
+            b.run("SELECT nextval('s')").await;
+            let outcome = a.query(&format!("SELECT {}", call.replace('@', &first))).await;
+            assert_eq!(outcome.err().as_deref(), error, "{call}");
+            a.run("COMMIT").await;
+        }
+    });
+}
+
+#[test]
+fn a_large_load_with_serial_keys_may_lie_between_a_nextval_and_a_setval() {
+    simulate(0..2, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        a.run("BEGIN; SELECT nextval('s'); INSERT INTO t SELECT FROM generate_series(1, 20000)")
+            .await;
+        // It runs again, and keeps its load.
+        b.run("CREATE TABLE other (n int); SELECT last_value FROM s").await;
+        assert_eq!(a.run("SELECT setval('s', max(id) + 10) FROM t; COMMIT").await, "20011");
+    });
+}
