@@ -34,6 +34,8 @@ pub fn run(attempt: &mut Attempt, tables: &[Table]) -> Result<()> {
     let position = if is_first { Position { lsn, ..state.position } } else { state.position };
     state.begin_at(target, position)?;
     if !is_first {
+        // Any trigger keeps a load from going in bulk. The rows are compared anew.
+        crate::guard::lift(target)?;
         let names = Vec::from_iter(tables.iter().map(|it| it.name.as_str())).join(", ");
         target.query(&format!("TRUNCATE {names}"))?;
     }

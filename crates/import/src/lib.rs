@@ -10,7 +10,8 @@
 //!   by its attempt's number, so one of unknown outcome, or of another command, has landed by then
 //!   or never will.
 //! - A table gets just the transactions that its own snapshot does not show.
-//! - Triggers and foreign keys do not exist until the switch, so nothing acts twice.
+//! - The source's triggers and foreign keys do not exist here until the switch, so nothing acts twice.
+//! - From before a comparison until the switch, nobody else can write to the cluster's tables (`guard`).
 //! - The switch commits only after a comparison, and after all that the fenced source has committed.
 //!   All that the check has refused or relied on is looked at again behind the fence (`switch`).
 //!   No request waits there for longer than `switch::LONGEST_DRAIN`, and no dump runs there (`stamp`).
@@ -33,6 +34,7 @@ mod copy;
 mod dump;
 mod fence;
 mod follow;
+mod guard;
 mod outcome;
 mod pgoutput;
 mod sequences;
@@ -109,8 +111,9 @@ struct Progress {
 
 /// It has found both sides equal, but for what it lists.
 struct Comparison {
-    /// It holds only while `catalog::versions` gives these.
+    /// It holds only while `catalog::versions` gives these, and `guard::stamp` this.
     versions: String,
+    guards: String,
     /// The tables that it has yet to read.
     tables: BTreeSet<u32>,
     unverified: Unverified,
@@ -237,10 +240,12 @@ impl Attempt<'_> {
         let mut follower = Follower::new(&tables, self.state.position);
         let versions = catalog::versions(&mut self.source)?;
         source::require_published(&mut self.source, &self.state.name)?;
-        if self.progress.comparison.as_ref().is_none_or(|it| it.versions != versions) {
+        let guards = guard::raise(&mut self.target, &tables)?;
+        let holds = |it: &Comparison| it.versions == versions && it.guards == guards;
+        if !self.progress.comparison.as_ref().is_some_and(holds) {
             let (tables, unverified) =
                 (tables.iter().map(|it| it.oid).collect(), Unverified::default());
-            self.progress.comparison = Some(Comparison { versions, tables, unverified });
+            self.progress.comparison = Some(Comparison { versions, guards, tables, unverified });
         }
         while !self.compare(&mut follower, &tables)? {}
         if !self.import.options.switch {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::client::{Client, literal};
 use crate::dump::Object;
+use crate::guard::PASS;
 
 /// A position in the source's WAL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -189,7 +190,7 @@ impl State {
     pub fn begin(&self, target: &mut Client, assignments: &str) -> Result<()> {
         let (guard, settings) = (self.is_current(), &self.settings);
         let update = format!(
-            "BEGIN; UPDATE conclave_import.state SET {assignments} WHERE {guard}; {settings}"
+            "BEGIN; UPDATE conclave_import.state SET {assignments} WHERE {guard}; {PASS}; {settings}"
         );
         let is_current = target.query(&update)?.counts[1] == 1;
         ensure!(is_current, crate::client::Failure::transient("the import was claimed anew"));

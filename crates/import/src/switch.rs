@@ -11,7 +11,7 @@ use crate::follow::Follower;
 use crate::sequences::{self, Hold};
 use crate::stamp::Stamp;
 use crate::state::{Note, State};
-use crate::{Attempt, BEGIN_ANEW, check, dump, fence, planted, source, state};
+use crate::{Attempt, BEGIN_ANEW, check, dump, fence, guard, planted, source, state};
 
 /// The writers are stopped only once catching up takes less than this.
 pub const SHORT_LAG: Duration = Duration::from_secs(1);
@@ -105,6 +105,13 @@ fn prepare(
     state.begin(target, "phase = 'switched'")?;
     state::note(target, Note::Proof, &proof)?;
     state::note_lines(target, Note::Sequences, readings.iter().map(sequences::line))?;
+    let guards = guard::stamp(target)?;
+    let is_guarded = progress.comparison.as_ref().is_some_and(|it| it.guards == guards);
+    ensure!(
+        is_guarded,
+        Failure::transient("a table of this cluster was altered since the comparison")
+    );
+    guard::lift(target)?;
     late.iter().try_for_each(|sql| target.query(sql).map(drop))?;
 
     // The next attempt's dump tells whether that matters.

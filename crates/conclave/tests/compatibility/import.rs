@@ -355,7 +355,7 @@ fn a_changed_schema_or_a_moved_slot_stops_it() {
     it.fails(&[], "the cluster has the table t");
     it.here("DROP TABLE t");
     drop(it.follow());
-    it.here("UPDATE t SET v = 'stray' WHERE id = 1");
+    it.here("SET conclave_import.writes = on; UPDATE t SET v = 'stray' WHERE id = 1");
     it.fails(&["--switch"], "the rows differ in public.t");
     it.there("INSERT INTO t VALUES (5)");
 }

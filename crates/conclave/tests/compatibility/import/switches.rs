@@ -295,11 +295,32 @@ fn ddl_while_the_switch_commits_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the sides differ")]
-fn known_issue_a_write_to_the_cluster_after_the_comparison_passes_the_switch() {
+fn no_write_to_the_cluster_after_the_comparison_passes_the_switch() {
     let it = Move::new(false, &format!("{SMALL} {GATE}"));
     let (mut switching, gate) = it.compare_and_wait();
-    drop((it.try_here("DELETE FROM t WHERE id = 1"), gate));
-    let has_switched = switching.child.wait().unwrap().success();
-    assert!(!has_switched || it.differing('r', "*").is_empty(), "the sides differ");
+    for write in [
+        "DELETE FROM t WHERE id = 1",
+        "UPDATE t SET id = 7 WHERE id = 1",
+        "INSERT INTO t VALUES (7)",
+        "WITH gone AS (DELETE FROM t RETURNING id) TABLE gone",
+        "TRUNCATE t",
+    ] {
+        let refusal = it.try_here(write).expect_err(write);
+        assert!(refusal.contains("still being moved in"), "{write}: {refusal}");
+    }
+    drop(gate);
+    it.await_end(&mut switching, 0, "Done.");
+    it.assert_equal();
+    assert_eq!(it.here("SELECT count(*) FROM pg_trigger"), "0");
+    it.here("DELETE FROM t");
+}
+
+#[test]
+fn the_rows_are_compared_again_if_a_table_of_the_cluster_has_lost_its_guard() {
+    let it = Move::new(false, &format!("{SMALL} {GATE}"));
+    let (mut switching, gate) = it.compare_and_wait();
+    it.here("ALTER TABLE t DISABLE TRIGGER USER; DELETE FROM t WHERE id = 1");
+    drop(gate);
+    it.await_end(&mut switching, 1, "the rows differ in public.t");
+    it.there("INSERT INTO t VALUES (7)");
 }
