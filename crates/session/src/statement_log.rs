@@ -2,6 +2,8 @@
 //!
 //! A session logs its own statements, so it does not matter where they run, nor how often. `log_statement` logs a batch
 //! before any of it runs. Statements that arrive together may run as one at a hub, so they have only one duration.
+//!
+//! `log_statement` cuts nothing, or padding would hide a value: what is too long for a line goes on in the next.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,13 +22,20 @@ use conclave_value::Encoding;
 use crate::step::{Arguments, Sent, Step};
 use crate::{CallForm, CallPart, Chain, Session};
 
-const TEXT_BYTES_MAX: usize = 16 << 10;
-const PARAMETER_BYTES_MAX: usize = 256;
-/// Of all of one statement's, as they are shown.
-const PARAMETERS_BYTES_MAX: usize = 4 << 10;
+/// The bytes of a text, of each parameter, and of all parameters as they are shown.
+#[derive(Clone, Copy)]
+struct Bounds {
+    text: usize,
+    parameter: usize,
+    parameters: usize,
+}
+
+/// That is all that a slow statement gets.
+const LINE: Bounds = Bounds { text: 16 << 10, parameter: 256, parameters: 4 << 10 };
+const WHOLE: Bounds = Bounds { text: usize::MAX, parameter: usize::MAX, parameters: usize::MAX };
 /// A session waits while the log is so many lines behind, so that it loses none and crowds out nobody else's.
 const BACKLOG_LINES_MAX: usize = 256;
-/// For all the lines of one batch.
+/// For the first lines of all of one batch's statements, and for so many more lines of one as the backlog may have.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 enum Text {
@@ -64,19 +73,23 @@ impl Entry {
     }
 
     /// As `$1 = 'text', $2 = NULL, $3 = '\x00ff'`. A value that is cut is followed by `…`.
-    fn shown_parameters(&self, encoding: Encoding) -> String {
+    fn shown_parameters(&self, encoding: Encoding, bounds: Bounds) -> String {
         let mut shown = Vec::new();
-        let mut room = PARAMETERS_BYTES_MAX;
+        let mut room = bounds.parameters;
         for (at, value) in self.parameters.iter().enumerate() {
             let value = value.as_deref().map_or("NULL".to_owned(), |all| {
-                let head = &all[..all.len().min(PARAMETER_BYTES_MAX)];
+                let head = &all[..all.len().min(bounds.parameter)];
                 let text = match self.formats.of(at) {
                     Format::Text => encoding
                         .decode(head)
                         .unwrap_or_else(|_| String::from_utf8_lossy(head))
                         .replace('\'', "''"),
                     Format::Binary => {
-                        head.iter().fold("\\x".to_owned(), |hex, it| hex + &format!("{it:02x}"))
+                        let digits = head.iter().flat_map(|it| [it >> 4, it & 15]);
+                        "\\x"
+                            .chars()
+                            .chain(digits.flat_map(|it| char::from_digit(it.into(), 16)))
+                            .collect()
                     }
                 };
                 format!("'{text}'{}", if head.len() < all.len() { "…" } else { "" })
@@ -121,8 +134,7 @@ impl Session {
         let (mut entries, runtime) = (self.entries_of(engine, query, steps), engine.runtime());
         let deadline = runtime.now() + PATIENCE;
         for entry in entries.iter().filter(|it| it.class <= it.logging.statements) {
-            await_log(runtime, deadline).await;
-            self.write(entry, None);
+            self.write(entry, None, (runtime, deadline)).await;
         }
         if entries.iter().all(|it| it.logging.duration_min.is_none()) {
             entries = Vec::new();
@@ -189,8 +201,7 @@ impl Session {
         let timing = Timing { duration: now - began, statements: entries.len() };
         for entry in &entries {
             if entry.logging.duration_min.is_some_and(|least| timing.duration >= least) {
-                await_log(runtime, now + PATIENCE).await;
-                self.write(entry, Some(timing));
+                self.write(entry, Some(timing), (runtime, now + PATIENCE)).await;
             }
         }
     }
@@ -227,36 +238,60 @@ impl Session {
     }
 
     /// Texts are given as fields, which the log quotes and escapes, and never as its message.
-    fn write(&self, entry: &Entry, timing: Option<Timing>) {
+    async fn write(
+        &mut self,
+        entry: &Entry,
+        timing: Option<Timing>,
+        (runtime, mut deadline): (&Runtime, Instant),
+    ) {
         let text = match &entry.text {
             Text::Sent(text) => String::from_utf8_lossy(text),
             Text::Prepared(statement) => statement.template.text.as_str().into(),
         };
-        let (user, pid) = (&*self.identity.user.name, self.identity.pid().0);
+        let bounds = if timing.is_some() { LINE } else { WHOLE };
         let executed =
-            entry.executed.as_ref().map(|it| without_passwords(&it.template.text, TEXT_BYTES_MAX));
-        let mut shown = without_passwords(&text, TEXT_BYTES_MAX);
+            entry.executed.as_ref().map(|it| without_passwords(&it.template.text, bounds.text));
+        let mut shown = without_passwords(&text, bounds.text);
         if executed.as_ref().is_some_and(|it| it.hides_values) {
-            shown = without_passwords(
-                &text,
-                text.find(['\'', '$']).unwrap_or(text.len()).min(TEXT_BYTES_MAX),
-            );
+            let first_value = text.find(['\'', '$']).unwrap_or(text.len());
+            shown = without_passwords(&text, first_value.min(bounds.text));
         }
-        let parameters = (!entry.parameters.is_empty() && !shown.hides_values)
-            .then(|| entry.shown_parameters(self.current_configuration().encoding));
-        tracing::info!(
-            target: "statement",
-            user,
-            pid,
-            duration_ms = timing.map(|it| it.duration.as_micros() as f64 / 1000.0),
-            together = timing.map(|it| it.statements).filter(|count| *count > 1),
-            text = shown.text.as_str(),
-            cut_bytes = Some(shown.cut_bytes).filter(|bytes| *bytes > 0),
-            parameters = parameters.as_deref(),
-            executes = executed.as_ref().map(|it| it.text.as_str()),
-            "{}",
-            if timing.is_some() { "slow statement" } else { "statement" }
-        );
+        let parameters = (!shown.hides_values)
+            .then(|| entry.shown_parameters(self.current_configuration().encoding, bounds));
+        let mut rest =
+            [Some(&shown.text), parameters.as_ref(), executed.as_ref().map(|it| &it.text)]
+                .map(|it| it.map_or("", String::as_str));
+        for part in 1.. {
+            let [text, parameters, executes] =
+                [(0, LINE.text), (1, LINE.parameters), (2, LINE.text)].map(|(field, bytes_max)| {
+                    let (head, tail) =
+                        rest[field].split_at(rest[field].floor_char_boundary(bytes_max));
+                    rest[field] = tail;
+                    Some(head).filter(|it| !it.is_empty())
+                });
+            let is_last = timing.is_some() || rest.iter().all(|it| it.is_empty());
+            if part % BACKLOG_LINES_MAX == 0 {
+                deadline = runtime.now() + PATIENCE;
+            }
+            await_log(runtime, deadline).await;
+            tracing::info!(
+                target: "statement",
+                user = &*self.identity.user.name,
+                pid = self.identity.pid().0,
+                duration_ms = timing.map(|it| it.duration.as_micros() as f64 / 1000.0),
+                together = timing.map(|it| it.statements).filter(|count| *count > 1),
+                part = Some(part).filter(|it| *it > 1 || !is_last),
+                text = text.or((part == 1).then_some("")),
+                cut_bytes = Some(shown.cut_bytes).filter(|bytes| *bytes > 0),
+                parameters,
+                executes,
+                "{}",
+                if timing.is_some() { "slow statement" } else { "statement" }
+            );
+            if is_last {
+                break;
+            }
+        }
     }
 }
 

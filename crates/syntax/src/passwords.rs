@@ -27,7 +27,8 @@ pub fn without_passwords(text: &str, bytes_max: usize) -> Censored {
         cut_bytes: text.len() - kept.len(),
         hides_values,
     };
-    if !mentions(&text[..text.floor_char_boundary(bytes_max + LOOKAHEAD_BYTES)], "password") {
+    let searched = text.floor_char_boundary(bytes_max.saturating_add(LOOKAHEAD_BYTES));
+    if !mentions(&text[..searched], "password") {
         return cut_to(head, false);
     }
     let Some(tokens) =
@@ -37,7 +38,9 @@ pub fn without_passwords(text: &str, bytes_max: usize) -> Censored {
     };
     let is_string = |token: &Token| token.kind == Kind::String;
     let is_in_string = |word| tokens.iter().any(|it| is_string(it) && mentions(&it.text, word));
-    let hides_values = is_in_string("password") && (is_in_string("role") || is_in_string("user"));
+    let hides_values = is_in_string("password")
+        && ["role", "user", "group"].into_iter().any(is_in_string)
+        && ["alter", "create"].into_iter().any(is_in_string);
     let (mut shown, mut copied, mut follows_keyword) = (String::new(), 0, false);
     for token in &tokens {
         if is_string(token) && (hides_values || follows_keyword) {
@@ -73,7 +76,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its amount is hidden")]
+    fn known_issue_a_string_that_would_set_a_password_hides_no_other_value() {
+        let shown = without_passwords("call pay('100', 'alter role a password')", usize::MAX);
+        assert!(shown.text.contains("100"), "its amount is hidden");
+    }
+
+    #[test]
     fn other_values_are_shown() {
+        let plain = "call pay('100', 'the user has a new password')";
+        assert_eq!(without_passwords(plain, usize::MAX).text, plain);
         let shown = without_passwords("alter role a password 'b'; select 'c' -- user", 100);
         assert_eq!(shown.text, "alter role a password '********'; select 'c' -- user");
         let cut = without_passwords("select 'é'", 9);

@@ -137,9 +137,29 @@ fn a_line_has_no_password_and_no_second_line_and_is_bounded() {
     let (lines, all) = (logged(&cluster), cluster.log(Process::Instance(2)));
     assert!(!all.contains("hush") && !all.contains("\nforged") && !all.contains(['\r', '\x1b']));
     assert_eq!(count(&lines, &["alter role clerk password '********'"]), 1);
-    assert_eq!(count(&lines, &["select 'long", "cut_bytes="]), 1);
+    assert_eq!(count(&lines, &["select 'long", "part=1"]), 1);
     assert!(lines.iter().all(|it| it.len() < 17_000));
     assert!((1000..4000).contains(&count(&lines, &["raised", "user=\"clerk\"", "said"])));
+}
+
+#[test]
+fn no_padding_hides_a_value() {
+    let cluster = start_cluster(false);
+    let own = &mut Peer::log_in(&cluster, 1);
+    run(own, SETUP);
+    run(own, "alter role clerk set log_statement = 'mod'");
+    let (clerk, padding) = (&mut log_in(&cluster, "clerk"), " ".repeat(40_000));
+    run(clerk, &format!("/*{padding}*/ insert into till values (1, 'behind a comment')"));
+    run(clerk, &format!("/* password */ insert into till values (2, 'beside a word'){padding}"));
+    run(clerk, "insert into till values (3, 'the user has a new password')");
+    let (insert, id) = (parse("", "insert into till values ($1)", &[]), format!("{padding}4711"));
+    let bound = bind("", "", &[Some(id.as_bytes())], false);
+    assert!(!clerk.exchange(&[insert, bound, execute("", 0), sync()]).is_error());
+    let lines = logged(&cluster);
+    for value in ["'behind a comment'", "'beside a word'", "new password'", " 4711'"] {
+        assert_eq!(count(&lines, &[value]), 1, "{value}");
+    }
+    assert!(lines.iter().all(|it| it.len() < 17_000));
 }
 
 #[test]
