@@ -17,7 +17,6 @@ In about forty cases it gained no rights through a hastened trigger. As in Postg
 **Still open.** No fix has been tried for these.
 
 - Each column repeats its enum's definition, so a role's wide tables make the administrator's `ALTER TYPE` too large (`known_issue_a_roles_columns_do_not_keep_an_enum_from_being_altered`).
-- By reading, routines that are running cannot be forgotten, so over 64 MiB of them that call each other are still copied at each level. Nor is a routine that is compiled for its own path charged.
 - The sixteenth by which a large table may grow compounds.
 - A trigger's `WHEN` that calls into a closed schema gets 42501, where PostgreSQL succeeds.
 - Parameters' defaults that each call the one before twice double the time of `CREATE FUNCTION`, which then ends with 08007.

@@ -354,6 +354,29 @@ impl Configuration {
         self.has_search_path_of(other) && self.user_schema() == other.user_schema() && own == others
     }
 
+    /// The same channels, temporary schema and access mode, with all the parameters of `other`.
+    pub fn with_parameters_of(&self, other: &Self) -> Self {
+        let (channels, is_read_only) = (self.channels.clone(), self.is_read_only);
+        Self {
+            channels,
+            is_read_only,
+            ..other.with_temporary_schema(self.temporary_schema.as_deref())
+        }
+    }
+
+    /// The same, but each parameter that is as `from` has it has the value of `to`.
+    pub fn changed_like(&self, from: &Self, to: &Self) -> Self {
+        let (mut changed, user) = (self.clone(), User { name: "".into(), is_administrator: true });
+        for name in from.shown.keys().chain(to.shown.keys()) {
+            let [own, old, new] = [self, from, to].map(|it| it.shown.get(name));
+            if own == old && old != new {
+                // It is refused only if the session's parameters have no more room.
+                _ = changed.reset(name, to, &user);
+            }
+        }
+        Self { is_read_only: self.is_read_only, ..changed }
+    }
+
     /// Roughly.
     pub fn memory_bytes(&self) -> usize {
         const ENTRY_BYTES: usize = 128;

@@ -61,7 +61,8 @@ impl UserType {
         INTERNED_BYTES.load(Relaxed)
     }
 
-    fn memory_bytes(&self) -> usize {
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
         const PART_BYTES: usize = 128;
         let parts = match &self.shape {
             Shape::Enum(labels) => labels.len(),
@@ -75,12 +76,18 @@ impl UserType {
     }
 
     pub fn intern(self) -> Type {
+        self.intern_at_cost(|_| {})
+    }
+
+    /// `pay` is given its bytes, if it is new.
+    pub fn intern_at_cost(self, pay: impl FnOnce(usize)) -> Type {
         let mut interned = INTERNED.lock().expect("nothing panics under this lock");
         let versions = interned.entry((self.oid, self.name.clone())).or_default();
         let known = versions.iter().copied().find(|known| known.shape.is_same(&self.shape));
         Type::User(known.unwrap_or_else(|| {
             let new = &*Box::leak(Box::new(Self { itself: OnceLock::new(), ..self }));
             INTERNED_BYTES.fetch_add(new.memory_bytes(), Relaxed);
+            pay(new.memory_bytes());
             versions.push(new);
             new
         }))

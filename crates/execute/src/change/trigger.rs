@@ -291,28 +291,15 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
-    /// A routine that hastens another principal's trigger lends it no rights, and takes no search path from it.
+    /// A routine that hastens another principal's trigger lends it no rights, and takes no settings from it.
     async fn fire_for_its_principal(&mut self, trigger: &Trigger, duty: Duty) -> Flow<()> {
         let principal = self.executor.principal_of(&duty);
         let is_foreign = principal != self.executor.authority.principal;
-        let attempt = &self.executor.work.attempt;
-        let before = is_foreign.then(|| (attempt.configuration.clone(), attempt.lasting.clone()));
+        let before = is_foreign.then(|| self.executor.surroundings());
         let outer = self.executor.act_for(principal);
         let mut outcome = self.fire(trigger, duty.values).await.map(drop);
-        if let Some((current, lasting)) = before {
-            let attempt = &self.executor.work.attempt;
-            let lasting_now = attempt.lasting.as_ref().unwrap_or(&attempt.configuration);
-            let is_same = attempt.configuration.finds_names_like(&current)
-                && lasting_now.finds_names_like(lasting.as_ref().unwrap_or(&current));
-            if !is_same && !self.executor.engine.runtime().planted(Bug("HastenedTriggerSetsPath")) {
-                self.executor.work.configure(current, lasting);
-                outcome = outcome.and(Err(error!(
-                    INSUFFICIENT_PRIVILEGE,
-                    "trigger \"{}\" may not set the search path or the role within a SECURITY DEFINER routine",
-                    trigger.name
-                )
-                .into()));
-            }
+        if let Some(before) = before {
+            outcome = outcome.and(self.executor.restore_surroundings(before, &trigger.name));
         }
         self.executor.act_for(outer);
         outcome

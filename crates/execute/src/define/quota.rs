@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, Object};
+use conclave_plan::catalog::{Catalog, Object, charge_for_type, has_room_for_types};
 use conclave_plan::stop::{Flow, error, fail};
 use conclave_syntax::ast::Statement;
 use conclave_types::codec;
@@ -23,8 +23,6 @@ const REST_PER_EFFORT: Duration = Duration::from_micros(1);
 const EFFORT_MAX: usize = 2 << 20;
 /// Of the catalog, for what one role owns: about 8,000 small tables.
 const ROLE_BYTES_MAX: usize = 32 << 20;
-/// A process keeps every version of a type that it has met, even one that was rolled back.
-const INTERNED_BYTES_MAX: usize = 512 << 20;
 
 impl Definer<'_, '_> {
     /// A password has a rest of its own. Who may empty another's table has been trusted with that.
@@ -83,6 +81,11 @@ impl Definer<'_, '_> {
                 + REST_PER_EFFORT * times(effort);
             engine.rests().queue(payer, engine.runtime().now(), Duration::ZERO, rest);
         }
+        for object in &changed {
+            if let Object::Type(Type::User(user)) = object {
+                charge_for_type(&role.name, user.memory_bytes());
+            }
+        }
         // It can give objects to its groups, and to nobody else.
         for owner in role.details.all_groups.iter().chain([&role.name]) {
             if catalog.bytes_of(owner) > before.bytes_of(owner).max(ROLE_BYTES_MAX) {
@@ -115,10 +118,12 @@ impl Definer<'_, '_> {
 
     /// Each table and view has a type too.
     fn require_room_for_types(&self) -> Flow<()> {
-        if UserType::interned_bytes() > INTERNED_BYTES_MAX {
+        let Some(role) = self.executor.rights().role() else { return Ok(()) };
+        let mut owners = role.details.all_groups.iter().chain([&role.name]);
+        if let Some(owner) = owners.find(|it| !has_room_for_types(it)) {
             fail!(
                 OUT_OF_MEMORY,
-                "this instance has met too many types, and takes no definition from a role until it is restarted"
+                "this instance has met too many types of role \"{owner}\", and takes no definition from that until it is restarted"
             );
         }
         Ok(())
@@ -135,7 +140,10 @@ impl TypeDefiner<'_, '_> {
         {
             return refuse_large_type();
         }
-        Ok(UserType::new(oid, name, shape).intern())
+        // The statement may yet fail.
+        let role = self.executor.rights().role();
+        let pay = |bytes| role.into_iter().for_each(|it| charge_for_type(&it.name, bytes));
+        Ok(UserType::new(oid, name, shape).intern_at_cost(pay))
     }
 }
 

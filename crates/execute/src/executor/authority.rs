@@ -93,6 +93,9 @@ impl Executor<'_> {
             self.work.attempt.searcher = principal.clone();
             self.work.follow_rights();
         }
+        if self.work.attempt.deferred.withheld.is_some() && principal == Principal::Session {
+            self.release_withheld_settings();
+        }
         std::mem::replace(&mut self.authority.principal, principal)
     }
 
@@ -237,7 +240,11 @@ impl Executor<'_> {
                 (Principal::Owner(lender), Object::Sequence(it))
                     if it.grants.owner_in_charge().is_some() =>
                 {
-                    Ok(self.catalog().refuse_impostor(object, (None, &[]), lender.as_deref())?)
+                    Ok(self.catalog().refuse_impostor(
+                        object,
+                        (None, &[], false),
+                        lender.as_deref(),
+                    )?)
                 }
                 _ => Ok(()),
             };

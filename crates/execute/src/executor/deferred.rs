@@ -8,11 +8,14 @@ use rpds::{ListSync, RedBlackTreeSetSync};
 
 use super::Principal;
 
+/// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
+pub(super) type Modes = ListSync<(Option<Oid>, bool)>;
+
 /// The lists are persistent, so that a savepoint costs the same however long they are.
 #[derive(Clone, Default)]
 pub struct Deferred {
-    /// What `SET CONSTRAINTS` has said of one constraint or of all, the latest first.
-    modes: ListSync<(Option<Oid>, bool)>,
+    pub(super) modes: Modes,
+    pub(super) withheld: Option<std::sync::Arc<super::hastened::Withheld>>,
     duties: ListSync<Duty>,
     duty_bytes: usize,
     /// Channels and payloads, the latest first.

@@ -9,6 +9,7 @@ mod authority;
 mod builtin;
 mod deferred;
 mod evaluate;
+mod hastened;
 mod in_use;
 mod interrupts;
 mod pacing;

@@ -142,6 +142,7 @@ impl Lowering<'_, '_> {
         }
         let (routine, administrator) =
             (&program.source.routine, &executor.engine.settings().administrator);
+        require(!program.is_unkept())?;
         require(!routine.returns_set && collation != Collation::Ascii)?;
         require(callee.is_trigger || callee.results.len() == routine.results().len())?;
         require(!program.depends_on_user(executor.catalog(), administrator))?;

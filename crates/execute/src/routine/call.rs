@@ -99,6 +99,7 @@ async fn prepare(
 ) -> Flow<Option<LentProgram>> {
     let (mut program, changes) =
         (executor.program_in(executor.catalog(), id)?, executor.work.attempt.catalog_changes);
+    program.pay_if_unkept(executor.engine)?;
     frame.slots = Vec::with_capacity(program.slot_count);
     executor
         .evaluate_all(
@@ -110,6 +111,7 @@ async fn prepare(
         .await?;
     if changes != executor.work.attempt.catalog_changes {
         program = executor.program_in(executor.catalog(), id)?;
+        program.pay_if_unkept(executor.engine)?;
     }
     frame.widen(program.slot_count);
     let routine = &program.source.routine;
@@ -196,8 +198,7 @@ async fn enter(
     let may_differ = outside.path.is_some()
         || (routine.security_definer && executor.catalog().may_close(&executor.catalog().path));
     if may_differ && !activation.pauses && !program.is_for(executor.catalog()) {
-        result = compiled_for_path(executor, &program.source)
-            .map(|it| activation.own_program = Some(it));
+        result = compile_for_path(executor, &program.source, activation);
     }
     if result.is_ok() {
         result = Interpreter { executor, activation }
@@ -209,9 +210,16 @@ async fn enter(
 }
 
 #[cold]
-fn compiled_for_path(executor: &Executor, source: &Arc<Source>) -> Flow<Arc<Program>> {
+fn compile_for_path(
+    executor: &mut Executor,
+    source: &Arc<Source>,
+    activation: &mut Activation,
+) -> Flow<()> {
     let program = executor.interrupts().run(|| Program::by_path_of(executor.catalog(), source))?;
-    refuse_impostors(executor, &program).map(|()| Arc::new(program))
+    refuse_impostors(executor, &program)?;
+    activation.rare().reshaping.pay_for(&program, executor)?;
+    activation.own_program = Some(Arc::new(program));
+    Ok(())
 }
 
 #[inline]

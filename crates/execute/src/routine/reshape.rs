@@ -36,6 +36,12 @@ pub(crate) fn has_expected_records(program: &Program, position: usize, frame: &F
 }
 
 impl Reshaping {
+    /// Must follow each compilation for this call alone.
+    pub fn pay_for(&mut self, program: &Program, executor: &mut Executor) -> Flow<()> {
+        executor.note_copied(program.memory_bytes);
+        Ok(self.charge.resize_for_role(program.memory_bytes, executor.engine)?)
+    }
+
     /// The program for the records in the frame, where the instruction at `position` expects others.
     pub fn fit(
         &mut self,
@@ -54,8 +60,7 @@ impl Reshaping {
             position,
             &self.findings,
         )?;
-        executor.note_copied(new.memory_bytes);
-        self.charge.resize_for_role(new.memory_bytes, executor.engine)?;
+        self.pay_for(&new, executor)?;
         if !new.is_within(program) && program.records[position].iter().any(|it| it.1 == 0) {
             let refusal = conclave_value::SqlError::unsupported(
                 "choosing a routine by the columns of an EXECUTE or a cursor",

@@ -273,6 +273,7 @@ impl Interpreter<'_, '_> {
                     position,
                     &rare.reshaping.findings,
                 )?;
+                rare.reshaping.pay_for(&new, self.executor)?;
                 program = own.insert(new);
                 frame.widen(program.slot_count);
             }

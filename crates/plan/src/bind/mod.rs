@@ -463,11 +463,19 @@ impl<'a> Binder<'a> {
                 let lines = explained.explain(None);
                 (Body::Explain(lines, verbose.then(|| explained.into())), Some(plan_fields()))
             }
-            Statement::CreateTableAs { query, .. } => (
-                Body::Define(Box::new(statement.clone()), Some(self.source_of_table(query)?)),
-                None,
-            ),
+            Statement::CreateTableAs { table, query, .. } => {
+                self.catalog.note_creation(&table.name);
+                let source = self.source_of_table(query)?;
+                (Body::Define(Box::new(statement.clone()), Some(source)), None)
+            }
             definition => {
+                match definition {
+                    Statement::CreateTable(table) => self.catalog.note_creation(&table.name),
+                    Statement::CreateSequence { name, .. }
+                    | Statement::CreateType { name, .. }
+                    | Statement::CreateView { name, .. } => self.catalog.note_creation(name),
+                    _ => {}
+                }
                 if let Statement::Set { name, .. } | Statement::Reset(Some(name)) = definition {
                     self.uses.acts = true;
                     self.note_setting(Some(name));

@@ -1,6 +1,7 @@
 //! Bounds the compiled routines that an instance keeps for each role that owns some.
 //!
 //! Keeping one only saves time. So when one does not fit, the role's others are forgotten, and nothing fails.
+//! Those that are running cannot be, and one that still does not fit lasts only while it is in use. Its calls share it, and the first pays.
 
 use std::sync::Arc;
 
@@ -12,6 +13,12 @@ const BYTES_MAX: usize = 64 << 20;
 /// The bytes that are taken, by the owners' names.
 #[derive(Default)]
 pub(crate) struct Allowances(Mutex<HashMap<String, usize>>);
+
+/// How a large program of a role's is paid for.
+pub(crate) enum Keep {
+    Allowed { _part: Part },
+    ByCaller(Mutex<crate::memory::Charge>),
+}
 
 /// It is given back when it is dropped.
 pub(crate) struct Part {

@@ -21,6 +21,8 @@ pub struct Basis {
     pub(super) topics: Topics,
     /// What was found that a role may have made (`impostors`).
     pub(super) of_roles: Vec<Object>,
+    /// The names without a schema that it would give to new relations or types.
+    pub(super) created: BTreeSet<String>,
     /// There was no lookup but by name.
     is_complete: bool,
     /// Absent if it has a search path of its own, to which only `temporary_schema` is added.

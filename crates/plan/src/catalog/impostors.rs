@@ -2,13 +2,14 @@
 //!
 //! A `SECURITY DEFINER` routine finds names by its caller's search path unless it has its own, and in either case looks
 //! among its caller's temporary objects first. PostgreSQL leaves it at that. Here the routine is refused if it finds what
-//! a role is in charge of that lacks the routine's rights, and that is temporary or may be standing in for something else.
+//! a role is in charge of that lacks the routine's rights, and that is temporary or may be standing in for something else:
+//! for another owner's object, or for one that the routine would make itself.
 
-use conclave_syntax::ast::unqualified;
+use conclave_syntax::ast::{schema_of, unqualified};
 use conclave_value::Result;
 
 use super::{
-    Basis, Catalog, Grants, Named, Object, Routine, RoutineId, is_temporary, schema_name,
+    Basis, Catalog, Grants, Named, Object, Routine, RoutineId, is_temporary, key_in, schema_name,
     schemas_of,
 };
 use crate::stop::error;
@@ -38,6 +39,14 @@ impl Basis {
 }
 
 impl Catalog {
+    /// For a statement that makes a relation or a type. Whatever has that name already was not made by its code.
+    pub(crate) fn note_creation(&self, name: &str) {
+        if let Some(witness) = self.witness.as_ref().filter(|_| schema_of(name).is_none()) {
+            witness.lock().created.insert(name.to_owned());
+            schemas_of(&self.path).for_each(|schema| _ = self.named(&key_in(schema, name)));
+        }
+    }
+
     /// For code that has this `basis`, calls those `callees`, and runs with the rights of `lender`. Its `routine` is
     /// absent if its names are found only as it runs.
     pub fn refuse_impostors(
@@ -45,17 +54,18 @@ impl Catalog {
         (routine, basis, callees): (Option<&Routine>, &Basis, &[RoutineId]),
         lender: Option<&str>,
     ) -> Result<()> {
-        basis
-            .of_roles
-            .iter()
-            .try_for_each(|it| self.refuse_impostor(it, (routine, callees), lender))
+        basis.of_roles.iter().try_for_each(|it| {
+            let is_created =
+                !matches!(it, Object::Routine(_)) && basis.created.contains(unqualified(it.name()));
+            self.refuse_impostor(it, (routine, callees, is_created), lender)
+        })
     }
 
-    /// The same for one object that such code has found.
+    /// The same for one object that such code has found. If its name `is_created`, the code would make one like it.
     pub fn refuse_impostor(
         &self,
         object: &Object,
-        (routine, callees): (Option<&Routine>, &[RoutineId]),
+        (routine, callees, is_created): (Option<&Routine>, &[RoutineId], bool),
         lender: Option<&str>,
     ) -> Result<()> {
         let (schema, name) = (schema_name(object.name()), unqualified(object.name()));
@@ -103,7 +113,7 @@ impl Catalog {
         // Where the routine's author has chosen the schema, no third role's namesake may stop it.
         let stands_in = || match is_chosen {
             true => self.visible_routines(name).iter().any(|it| is_trusted(it.grants.owner())),
-            false => self.namesakes(name, false, |_| true).iter().any(is_rival),
+            false => is_created || self.namesakes(name, false, |_| true).iter().any(is_rival),
         };
         if !(is_temporary(schema) || (is_routine && is_built_in(name)) || stands_in()) {
             return Ok(());

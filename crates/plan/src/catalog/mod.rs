@@ -24,6 +24,7 @@ mod role;
 mod store;
 mod table;
 mod table_locks;
+mod type_debts;
 mod versions;
 mod vintage;
 mod weight;
@@ -59,6 +60,7 @@ pub use store::{
 };
 pub use table::*;
 pub use table_locks::{Announcement, Exclusion, Holder, TableLock, TableLockTarget};
+pub use type_debts::{charge_for_type, has_room_for_types};
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
 pub(crate) use vintage::{added_at, relation_added_at};
@@ -167,6 +169,8 @@ enum Subject {
 struct Compiled {
     subject: Subject,
     programs: [ArcSwapOption<Program>; 2],
+    /// The last that has not fitted into its owner's allowance.
+    unkept: parking_lot::Mutex<std::sync::Weak<Program>>,
 }
 
 impl Compiled {
@@ -368,7 +372,8 @@ impl Contents {
     }
 
     fn compile_later(&mut self, id: RoutineId, subject: Subject) {
-        self.routines.insert_mut(id, Arc::new(Compiled { subject, programs: Default::default() }));
+        let (programs, unkept) = Default::default();
+        self.routines.insert_mut(id, Arc::new(Compiled { subject, programs, unkept }));
     }
 
     fn edit(&mut self, name: &str, change: impl FnOnce(&mut Named)) {
@@ -665,6 +670,10 @@ impl Catalog {
 
     #[cold]
     fn compile(&self, compiled: &Compiled) -> Result<Arc<Program>> {
+        let in_use = compiled.unkept.lock().upgrade();
+        if let Some(program) = in_use.filter(|it| it.basis.holds_in(self)) {
+            return Ok(program);
+        }
         let program = match &compiled.subject {
             Subject::Routine(routine) => Program::of_routine(self, routine),
             Subject::Trigger(table, position) => Program::of_trigger(self, table, *position),
@@ -683,8 +692,12 @@ impl Catalog {
                     .for_each(|it| it.forget_large_programs());
                 take()
             };
-            let Some(part) = take().or_else(make_room) else { return Ok(program) };
-            _ = program.allowance.set(part);
+            let Some(_part) = take().or_else(make_room) else {
+                _ = program.allowance.set(allowance::Keep::ByCaller(Default::default()));
+                *compiled.unkept.lock() = Arc::downgrade(&program);
+                return Ok(program);
+            };
+            _ = program.allowance.set(allowance::Keep::Allowed { _part });
         }
         place.store(Some(program.clone()));
         Ok(program)

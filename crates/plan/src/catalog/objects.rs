@@ -239,7 +239,9 @@ impl Object {
             }
             _ => return None,
         };
-        Some(UserType::new(self.oid() + 1, self.name(), Shape::Row(fields)).intern())
+        let owner = self.grants().and_then(|it| it.owner_in_charge());
+        let pay = |bytes| owner.into_iter().for_each(|it| super::charge_for_type(it, bytes));
+        Some(UserType::new(self.oid() + 1, self.name(), Shape::Row(fields)).intern_at_cost(pay))
     }
 
     /// The same, with `new` in place of every other version of that type.

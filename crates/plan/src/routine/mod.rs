@@ -28,6 +28,7 @@ pub(crate) use self::compile::or_fail;
 pub use self::cursors::{CursorAction, Destination};
 pub use self::readings::Readings;
 pub use self::variables::Variables;
+use crate::catalog::allowance::Keep;
 use crate::catalog::{
     Basis, Catalog, Grants, Rights, Routine, RoutineId, SearchPath, Table, parse_search_path,
     schemas_of,
@@ -70,8 +71,8 @@ pub struct Program {
     pub slot_count: usize,
     /// A guess.
     pub memory_bytes: usize,
-    /// What a large one of a role's takes of that role's allowance, if the catalog keeps it.
-    pub(crate) allowance: std::sync::OnceLock<crate::catalog::allowance::Part>,
+    /// Present for a large one of a role's, if a catalog has compiled it.
+    pub(crate) allowance: std::sync::OnceLock<Keep>,
     /// The types of variables that depend on the catalog, and where each is declared.
     pub borrowed_types: Vec<(usize, DeclaredType)>,
     /// Where `FOUND` is. The row count follows it.
@@ -388,6 +389,24 @@ impl Program {
             && (other.heeds_others || !self.heeds_others)
             && self.tables.iter().all(|table| other.may_use(table))
             && self.callees.iter().all(|callee| other.callees.contains(callee))
+    }
+
+    /// Whether no catalog keeps it, so that nothing but a call may hold it.
+    pub fn is_unkept(&self) -> bool {
+        matches!(self.allowance.get(), Some(Keep::ByCaller(_)))
+    }
+
+    /// Must precede each call.
+    #[inline]
+    pub fn pay_if_unkept(&self, payer: &impl crate::memory::Payer) -> Result<()> {
+        let Some(Keep::ByCaller(charge)) = self.allowance.get() else { return Ok(()) };
+        let mut charge = charge.lock();
+        if charge.used() == 0 {
+            let mut new = crate::memory::Charge::default();
+            new.resize_for_role(self.memory_bytes, payer)?;
+            *charge = new;
+        }
+        Ok(())
     }
 
     /// Whether it can go on under this catalog and its path, which the routine may have set anew.

@@ -222,24 +222,66 @@ fn a_sessions_temporary_objects_go_in_small_steps() {
 }
 
 #[test]
-#[should_panic(expected = "the caller's trigger has run")]
-fn known_issue_a_routine_does_not_settle_for_its_callers_table() {
+fn a_routine_does_not_settle_for_its_callers_table() {
     simulate(0..1, async |world| {
         let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
-        administrator
-            .run(
-                "CREATE PROCEDURE note() LANGUAGE plpgsql SECURITY DEFINER
-            AS 'BEGIN CREATE TABLE IF NOT EXISTS notes (n int); INSERT INTO notes VALUES (1); END'",
-            )
-            .await;
         app.run("SET search_path = own, public; CREATE TABLE notes (n int);
             CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.accounts SET n = 7; RETURN NEW; END';
             CREATE TRIGGER take BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION take()").await;
-        _ = app.query("CALL note()").await;
-        assert_eq!(
-            administrator.run("SELECT n FROM accounts").await,
-            "0",
-            "the caller's trigger has run"
-        );
+        let define = |options: &str, body: &str| {
+            format!(
+                "CREATE OR REPLACE PROCEDURE note() LANGUAGE plpgsql SECURITY DEFINER {options} AS $$ BEGIN {body}; END $$"
+            )
+        };
+        for creation in [
+            "CREATE TABLE IF NOT EXISTS notes (n int)",
+            "CREATE TABLE IF NOT EXISTS notes AS SELECT 1 AS n",
+            "EXECUTE 'CREATE TABLE IF NOT EXISTS notes (n int)'",
+            "IF to_regclass('notes') IS NULL THEN CREATE TABLE notes (n int); END IF",
+            "BEGIN CREATE TABLE notes (n int); EXCEPTION WHEN duplicate_table THEN END",
+        ] {
+            administrator
+                .run(&define("", &format!("{creation}; INSERT INTO notes VALUES (1)")))
+                .await;
+            assert_eq!(app.refusal("CALL note()").await, "42501", "{creation}");
+        }
+        assert_eq!(administrator.run("SELECT n FROM accounts").await, "0");
+        // Its author has chosen the schema, or the table is the routine's own.
+        for (options, name) in [("", "own.notes"), ("SET search_path = own", "notes"), ("", "new")]
+        {
+            let body = format!("CREATE TABLE IF NOT EXISTS {name} (n int); PERFORM FROM {name}");
+            administrator.run(&define(options, &body)).await;
+            app.run("CALL note(); CALL note()").await;
+        }
+    });
+}
+
+#[test]
+fn what_a_hastened_trigger_sets_holds_only_for_the_caller() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut administrator, mut app) = with_ledger(&world).await;
+        administrator.run("CREATE FUNCTION book() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = public, pg_temp AS $$ BEGIN
+            SET LOCAL app.tenant = 1; SET CONSTRAINTS ALL IMMEDIATE; SET LOCAL app.last = 'routine';
+            RETURN concat_ws(' ', current_setting('app.tenant'), current_setting('TimeZone'), '01/02/2026'::date); END $$").await;
+        app.run("CREATE TABLE own.t (command text); SET app.count = 0; SET app.last = ''; SET TimeZone = UTC;
+            CREATE FUNCTION own.obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER late AFTER INSERT ON own.t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION own.obey()").await;
+        let count =
+            "SELECT set_config('app.count', (current_setting('app.count')::int + 1)::text, false)";
+        app.run("BEGIN").await;
+        for command in [
+            "SET LOCAL app.tenant = 2",
+            count,
+            "SET LOCAL TimeZone = 'Asia/Tokyo'",
+            "SET LOCAL DateStyle = 'ISO, DMY'",
+            count,
+            "SET LOCAL app.last = 'trigger'",
+        ] {
+            app.run(&format!("INSERT INTO own.t VALUES ($${command}$$)")).await;
+        }
+        assert_eq!(app.run("SELECT book()").await, "1 UTC 2026-01-02");
+        let show = "SELECT current_setting('app.count'), current_setting('TimeZone'), current_setting('app.last')";
+        assert_eq!(app.run(show).await, "2|Asia/Tokyo|routine");
+        assert_eq!(app.run(&format!("COMMIT; {show}")).await, "2|UTC|");
     });
 }

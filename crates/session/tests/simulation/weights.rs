@@ -5,6 +5,7 @@ use conclave_simulator::{World, simulate};
 use conclave_transaction::testing::{self, Cluster};
 
 use crate::connect;
+use crate::connection::Connection;
 use crate::owners::{log_in, with_ledger};
 
 /// One instance, whose clients share so much memory.
@@ -284,11 +285,92 @@ fn an_instance_keeps_only_so_many_of_a_roles_compiled_routines() {
             let [first, again] = [(); 2].map(|()| catalog.program(routine.id).unwrap().to_arc());
             assert!(std::sync::Arc::ptr_eq(&first, &again), "it is compiled for each use");
             all.push(std::sync::Arc::downgrade(&first));
+            let kept = all.iter().filter_map(|it| Some(it.upgrade()?.memory_bytes));
+            assert!(kept.sum::<usize>() <= 64 << 20, "after {} routines", all.len());
         }
-        let kept = Vec::from_iter(all.iter().filter_map(|it| Some(it.upgrade()?.memory_bytes)));
-        assert!(
-            (1..80).contains(&kept.len()) && kept.iter().sum::<usize>() <= 64 << 20,
-            "{kept:?}"
+        assert!((1..80).contains(&all.iter().filter_map(|it| it.upgrade()).count()));
+    });
+}
+
+/// Makes `own.p0`, which ends with `rest`. Returns the instance, its owner, a maker of others as large, and their bytes.
+async fn with_large_routine(
+    world: &World,
+    (options, rest): (&str, &str),
+) -> (Cluster<Engine>, Connection, impl Fn(usize, &str, &str) -> String + use<>, usize) {
+    let cluster = start_with::<256>(world).await;
+    connect(&cluster, 1).await.run("CREATE USER app; CREATE SCHEMA own AUTHORIZATION app").await;
+    let mut app = log_in(&cluster, 1, "app").await;
+    let ballast = format!("a := {};", nested("a", 10)).repeat(4);
+    let make = move |number: usize, options: &str, rest: &str| {
+        format!(
+            "CREATE PROCEDURE own.p{number}(n int) LANGUAGE plpgsql {options} AS $$ DECLARE a bool;
+            BEGIN IF n < 0 THEN {ballast} END IF; {rest} END $$"
+        )
+    };
+    app.run(&make(0, options, rest)).await;
+    app.run("CALL own.p0(0)").await;
+    let catalog = cluster.next_life(1).await.layers.latest_catalog();
+    let bytes = catalog.program(catalog.routines().next().unwrap().id).unwrap().memory_bytes;
+    assert!((3 << 20..12 << 20).contains(&bytes), "{bytes}");
+    (cluster, app, make, bytes)
+}
+
+const RECURSE: &str = "IF n > 0 THEN CALL own.p0(n - 1); END IF;";
+
+/// Routines that are running cannot be forgotten, so the last of a long chain do not fit.
+#[test]
+fn a_caller_pays_once_for_each_routine_that_no_catalog_keeps() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut app, make, bytes) = with_large_routine(&world, ("", RECURSE)).await;
+        let (kept, too_many) = ((64 << 20) / bytes, (330 << 20) / bytes);
+        for number in 1..=too_many {
+            app.run(&make(number, "", &format!("CALL own.p{}(n);", number - 1))).await;
+        }
+        app.run(&format!("CALL own.p{}(90)", kept + 1)).await;
+        assert_eq!(app.refusal(&format!("CALL own.p{too_many}(0)")).await, "53200");
+    });
+}
+
+#[test]
+fn a_caller_pays_for_each_routine_that_is_compiled_for_its_call_alone() {
+    simulate(0..1, async |world| {
+        let moves = format!(
+            "SET LOCAL search_path = public; CREATE TEMP TABLE t (n int); DROP TABLE t; {RECURSE}"
         );
+        let (_cluster, mut app, ..) =
+            with_large_routine(&world, ("SET search_path = own", &moves)).await;
+        app.run("CALL own.p0(2)").await;
+        assert_eq!(app.refusal("CALL own.p0(90)").await, "53200");
+    });
+}
+
+#[test]
+#[should_panic(expected = "identifiers are used up")]
+fn known_issue_the_identifiers_of_temporary_tables_are_used_again() {
+    simulate(0..1, async |world| {
+        let (_cluster, _administrator, mut app) = with_ledger(&world).await;
+        let mut oids = std::collections::BTreeSet::new();
+        for _ in 0..100 {
+            oids.insert(app.run("CREATE TEMP TABLE t (n int); SELECT 't'::regclass::oid").await);
+            app.run("DROP TABLE t").await;
+        }
+        assert!(oids.len() < 100, "identifiers are used up");
+    });
+}
+
+#[test]
+#[should_panic(expected = "nothing bounds them")]
+fn known_issue_a_roles_temporary_tables_take_no_more_than_it_may_spill() {
+    simulate(0..1, async |world| {
+        let open = async |runtime, database| {
+            let settings = Settings { spill_bytes: 64 << 10, ..Settings::default() };
+            conclave_session::start(runtime, conclave_routing::Router::small(&database), settings)
+        };
+        let cluster = testing::start(&world, 1, Default::default(), open).await;
+        cluster.whole().await;
+        connect(&cluster, 1).await.run("CREATE USER app").await;
+        let fill =
+            "CREATE TEMP TABLE t AS SELECT sha512(n::text::bytea) FROM generate_series(1, 10000) n";
+        assert!(log_in(&cluster, 1, "app").await.query(fill).await.is_err(), "nothing bounds them");
     });
 }
