@@ -1240,3 +1240,14 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [What the first fixes of 0.7.0 cost](checks/what-the-fixes-of-0.7.0-cost.md)
 - [What a test of the fixes for roles found](bugs/what-a-test-of-the-role-fixes-found.md)
 - [A second reading of the tests that were changed last for 0.7.0](checks/second-reading-0.7.0.md)
+- [An old control node's silence passed for proof of the logs](bugs/an-old-control-node-vouched-for-blank-votes.md)
+- [A deferred update committed another key, or another row](bugs/a-deferred-update-committed-another-key.md)
+- [A default's draw dropped a reservation, and a draw failed a later look](bugs/a-default-dropped-a-reservation.md)
+- [A routine took its caller's table, and its caller's settings](bugs/a-routine-took-its-callers-table-and-settings.md)
+- [Running routines were not charged, and one role used up the types of all](bugs/running-routines-and-types-were-nobodys.md)
+- [Padding hid a role's values from `log_statement`](bugs/padding-hid-values-from-the-log.md)
+- [A write to the cluster passed the import's switch](bugs/a-write-to-the-cluster-passed-the-switch.md)
+- [1461. What is left of a paused guest](decisions/1461-what-is-left-of-a-paused-guest.md)
+- [Open: a role's hold on the feed, and a repair beside an open load](bugs/open-holds-on-the-feed-and-on-a-repair.md)
+- [1460. What a `setval` goes on from](decisions/1460-what-a-setval-goes-on-from.md)
+- [Changed tests of 0.7.0: the import's guard, the statement log and roles](checks/changed-tests-0.7.0-holes.md)

@@ -21,3 +21,5 @@ Refusing the moments before every death would mend that, but those are the momen
 - A reader whose check shows it to be behind would run again, with a new `now()`.
 - A commit is durable by then. Its member would have to log a record that dates it anew before acknowledging it, and the stream would have to look for such records within each tick. Its `now()` cannot be mended.
 - Asking the disks before each transaction mends both, and costs every payment a round trip.
+
+A later attempt, and what no fix can do, are in [1461](../decisions/1461-what-is-left-of-a-paused-guest.md).

@@ -81,3 +81,34 @@ fn a_disk_keeps_the_pages_that_its_mirror_has_lost_however_long_it_is_away() {
     let failure = catch_bug(Bug("TimerGivesUpLastCopy"), 0..3, lose_writes_beside_an_absent_disk);
     assert!(failure.contains("the last copy was given up"), "{failure}");
 }
+
+#[test]
+#[should_panic(expected = "the repair waits for the load")]
+fn known_issue_a_repair_does_not_wait_for_an_open_load() {
+    simulate(0..1, async |world| {
+        let cluster = start(&world, 6).await;
+        let mut loader = connect(&cluster, 1).await.unwrap();
+        let load = |range| {
+            format!(
+                "INSERT INTO loaded SELECT n, sha512(n::text::bytea) FROM generate_series({range}) n"
+            )
+        };
+        let runs = async || {
+            let list = inside(cluster.stack(1).unwrap(), |it| async move { it.group.list().await });
+            let mut files = list.await.unwrap().unwrap();
+            files.retain(|it| it.name.starts_with(conclave_storage::RUN_FILE_PREFIX));
+            files
+        };
+        let create = "CREATE TABLE loaded (id int PRIMARY KEY, noise bytea)";
+        assert_eq!(ask(&mut loader, &format!("{create}; {}", load("1, 40000"))).await.error, None);
+        world.sleep(5 * SECOND).await;
+        let before = runs().await;
+        assert_eq!(ask(&mut loader, &format!("BEGIN; {}", load("40001, 70000"))).await.error, None);
+        let new = runs().await.into_iter().find(|it| before.iter().all(|old| old.name != it.name));
+        let disk = new.unwrap().extents().next().unwrap()[0].disk;
+        cluster.disk(disk.0).kill();
+        world.sleep(60 * SECOND).await;
+        let waits = world.probe_count("storage: an absent disk may have the last sound copy");
+        assert_eq!(waits, 0, "the repair waits for the load");
+    });
+}

@@ -410,6 +410,18 @@ fn an_idle_transaction_loses_its_place() {
 }
 
 #[test]
+#[should_panic(expected = "the feed stands still")]
+fn known_issue_an_open_summary_stops_no_slot() {
+    simulate(0..1, async |world: World| {
+        let (cluster, mut follower) = start(&world, |_| {}).await;
+        let (_open, began) = (open_a_gap(&cluster).await, world.elapsed());
+        let end = current_position(&follower).await;
+        follower.follow(2, end).await.unwrap();
+        assert!(world.elapsed() - began < 10 * SECOND, "the feed stands still");
+    });
+}
+
+#[test]
 fn work_that_outlasts_its_hold_gets_a_longer_one_but_no_endless_one() {
     simulate(0..2, async |world: World| {
         let limit = SECOND / 10;
