@@ -12,6 +12,8 @@ take 4 MiB at most, and are given up after 2,048 more misses than hits. If a win
 At first the windows counted as a transaction's memory. An independent test of the fix found that twenty open reports then used up the room for writers' rows, and got 54000. They now count against no client's limit.
 While all windows of an instance take over 64 MiB, each reader drops its own at 64 KiB (`open_reports_that_have_looked_up_many_rows_take_no_room_from_writers`).
 
+The same test saw that ascending lookups far apart fetched 16 leaves each. A window now grows only if a read has found its rows since the last (`windows_grow_only_while_they_are_of_use`). That was not timed.
+
 **Test.** `bulk_transactions::under_locks::a_snapshots_lookups_share_their_round_trips`, with the planted bug `ReadsFetchNoWindows`.
 
 **What is left.** Keys that lie far apart in a large table, and draws, still cost round trips under the lock. The lock still covers the whole table. A first run now learns of a changed row only in its round.
