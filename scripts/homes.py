@@ -68,7 +68,7 @@ class Cluster:
         began, each = time.monotonic(), self.flags.cores
         for n in range(1, instances + 1):
             own = self.cores[(n - 1) * each : n * each]
-            self.instances[n] = self.spawn(f"instance{n}", f"instance {n} --threads {each or 2}", own)
+            self.instances[n] = self.spawn(f"instance{n}", f"instance {n} --threads {each or self.flags.instance_threads}", own)
         wait_until("all serve", 60, lambda: all(it["state"] == "serving" for it in self.status()["instances"]))
         return time.monotonic() - began
 
@@ -224,6 +224,7 @@ def main() -> None:
     parser.add_argument("--warmup", type=int, default=15, help="seconds, for one run")
     parser.add_argument("--instances", type=int, default=8)
     parser.add_argument("--cores", type=int, default=2, help="of each instance; with 0 nothing is pinned")
+    parser.add_argument("--instance-threads", type=int, default=2, help="of each instance, if nothing is pinned")
     parser.add_argument("--disks", type=int, default=24)
     parser.add_argument("--accounts", type=int, default=2_000_000, help="of all ledgers together")
     parser.add_argument("--seconds", type=int, default=15)
