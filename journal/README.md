@@ -1070,6 +1070,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
 - [1230. Only pages that leave just after they came count as a fight](decisions/1230-only-brief-stays-count-as-a-fight.md), found by [sixteen instances against four](checks/sixteen-against-four.md)
+- [1420. A payment that crosses runs at its busiest leaf](decisions/1420-crossing-payments-run-at-their-busiest-leaf.md)
+- [1421. Spreading must pay, and come to rest](decisions/1421-spreading-must-pay-and-come-to-rest.md)
+- [Where the time of many tenants goes](checks/many-tenants.md)
 - [1101. Homes read their own runs](decisions/1101-homes-read-their-own-runs.md)
 - [1102. Freed pages stay with their home](decisions/1102-freed-pages-stay-with-their-home.md)
 - [1103. The log's wait was not shortened](decisions/1103-the-logs-wait-was-not-shortened.md)

@@ -66,6 +66,7 @@ pub struct Meters {
     pub lookups: LookupMeter,
     pub dirt: crate::DirtMeter,
     pub footprints: crate::FootprintMeter,
+    pub leaf_writes: crate::LeafWriteMeter,
 }
 
 #[derive(Default)]

@@ -14,7 +14,7 @@
 //! | `commit` | what it proposes, and the committer that validates and applies that |
 //! | `scan`, `rows`, `snapshot` | reading ranges, and long reads that block nobody |
 //! | `access_set`, `wants` | the rows that it is expected to touch, so that they are fetched in one wave |
-//! | `fetches`, `footprints` | the leaves that it has had to fetch, and the trees that it has really used |
+//! | `fetches`, `footprints`, `leaf_writes` | the leaves that it has had to fetch, and the trees and leaves that it has really used |
 //! | `batch` | many inserts that assume what they would read, and are sent to their leaves |
 //! | `bulk_transaction`, `ingested_run` | a bulk transaction, which reads a snapshot and may write private runs |
 //! | `manifest`, `cold`, `findings`, `proxy`, `growth` | the immutable runs beneath a tree, and reading them ahead |
@@ -81,6 +81,7 @@ mod fresh;
 mod growth;
 mod hooks;
 mod ingested_run;
+mod leaf_writes;
 mod lock;
 mod lookups;
 mod manifest;
@@ -126,6 +127,7 @@ pub use fresh::{FreshTree, TreesInDoubt};
 pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
 pub use ingested_run::{FlushRequest, IngestedRun, IngestedRunReader};
+pub use leaf_writes::{LeafWriteMeter, LeafWrites};
 pub use lock::{Lock, LockKind, LockMode, SessionId};
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::{Coverage, Manifest};

@@ -42,7 +42,7 @@ fn relations(group: &GroupStatus) -> String {
 fn reason(group: &GroupStatus) -> &'static str {
     match group.restraint {
         Some(Restraint::AdvisoryLocks) => "it takes advisory locks, which the hub keeps",
-        Some(Restraint::FoughtOver) => "away from the hub its pages kept moving",
+        Some(Restraint::FoughtOver) => "away from the hub it was slower, or its pages kept moving",
         Some(Restraint::Light) => "it has too little work to move",
         Some(Restraint::Crossing) => "too many transactions cross its ranges",
         Some(Restraint::Scattered) => "all its ranges use the first of these alike",

@@ -9,8 +9,8 @@ use conclave_instance::homes::{HomeStatus, Restraint};
 use conclave_instance::testing::SimulatedCluster;
 use conclave_instance::{Settings, Stop};
 use conclave_routing::WarmSparePolicy;
-use conclave_runtime::{Task, Watched};
-use conclave_simulator::{World, simulate};
+use conclave_runtime::{Bug, Task, Watched};
+use conclave_simulator::{NetworkPath, World, catch_bug_by, simulate};
 use conclave_transaction::testing::drain;
 use conclave_transaction::{Cursor, Direction, Intent};
 use futures::future::join_all;
@@ -62,6 +62,8 @@ const SCHEMA: &str = "
 #[derive(Clone, Copy, Default)]
 struct Habits {
     crossing: f64,
+    /// The tenant that all payments go to which cross.
+    favourite: Option<i64>,
     /// Whether each client sends eight calls at once, for any tenants.
     mixes: bool,
     is_closed: bool,
@@ -91,6 +93,14 @@ impl Bank {
         log_bytes: u64,
         vary: fn(&mut conclave_routing::Settings),
     ) -> (Self, Vec<Task<()>>) {
+        Self::open_with(world, log_bytes, |it| vary(&mut it.routing)).await
+    }
+
+    async fn open_with(
+        world: &World,
+        log_bytes: u64,
+        vary: impl FnOnce(&mut Settings),
+    ) -> (Self, Vec<Task<()>>) {
         world.configure(|settings| settings.buggify = false);
         let mut settings = Settings::varied(world, 2048);
         settings.pages = conclave_pages::testing::Setup::small(2048).pages;
@@ -99,7 +109,7 @@ impl Bank {
             (Some(50), WarmSparePolicy::Always);
         (settings.tree.spare_pages, settings.tree.batch_pages) = (32, 16);
         settings.compaction.delta_bytes = 16 << 10;
-        vary(&mut settings.routing);
+        vary(&mut settings);
         let cluster = SimulatedCluster::start(world, INSTANCES, 4, settings).await;
         assert_eq!(ask(&mut connect(&cluster, 1).await.unwrap(), SCHEMA).await.error, None);
         let (habits, tallies, waits) = Default::default();
@@ -135,6 +145,7 @@ impl Bank {
         for _ in 0..count {
             let tenant = if habits.mixes { any(TENANTS) } else { tenant };
             let other = if world.chance(habits.crossing) { any(TENANTS) } else { tenant };
+            let other = habits.favourite.filter(|_| other != tenant).unwrap_or(other);
             let arguments = [tenant, 5 * any(10) + i64::from(fifth), other, any(50)];
             connection.queue(&[Statement::new("CALL pay($1, $2, $3, $4)", &arguments)]);
         }
@@ -201,6 +212,16 @@ impl Bank {
             .collect()
     }
 
+    /// Makes a round trip between any two instances longer.
+    fn part_instances_by(&self, delay: Duration) {
+        let (world, nodes) = (&self.cluster.world, self.cluster.nodes());
+        for (place, one) in nodes.iter().enumerate() {
+            for other in &nodes[..place] {
+                world.delay_path(one, other, NetworkPath::Mesh, delay..delay + MILLISECOND);
+            }
+        }
+    }
+
     async fn strike(&self, victim: u16, failure: Failure) {
         match failure {
             Failure::Kill => self.cluster.node(victim).kill(),
@@ -265,6 +286,118 @@ fn tenants_get_homes_that_commit_and_flush_their_ranges_until_they_pay_each_othe
         "placement: a group's keys were divided",
         "tree: a leaf was split at a border",
     ]);
+}
+
+/// Each such payment writes three leaves of its own tenant, and one of the other.
+async fn all_tenants_pay_one(world: World) {
+    let (bank, clients) = Bank::open(&world, |it| it.always_divide = true).await;
+    bank.spread().await;
+    bank.habits.update(|it| (it.crossing, it.favourite) = (0.6, Some(3)));
+    world.sleep(3 * SECOND).await;
+    let counts = || {
+        let of = |id| bank.cluster.stack(id).unwrap().router.statistics().commits;
+        Vec::from_iter((1..=INSTANCES).map(of))
+    };
+    let before = counts();
+    world.sleep(2 * SECOND).await;
+    let rises = Vec::from_iter(counts().iter().zip(before).map(|(new, old)| new - old));
+    let (most, all) = (*rises.iter().max().unwrap(), rises.iter().sum::<u64>());
+    assert!(2 * most > all, "the busy leaf goes to its payments: {rises:?}");
+    let victim = 1 + rises.iter().position(|&it| it == most).unwrap() as u16;
+    bank.strike(victim, FAILURES[world.seed() as usize % 3]).await;
+    world.sleep(4 * SECOND).await;
+    bank.cluster.node(victim).restart();
+    bank.close(clients).await;
+}
+
+#[test]
+fn payments_that_cross_go_to_the_home_of_a_busy_leaf_and_outlive_it() {
+    simulate(0..3, all_tenants_pay_one);
+    catch_bug_by(Bug("CrossingIgnoresBusyLeaves"), &["goes to its"], 0..1, all_tenants_pay_one);
+}
+
+async fn pages_move_slowly(world: World) {
+    let (bank, clients) = Bank::open(&world, |_| ()).await;
+    bank.spread().await;
+    bank.part_instances_by(40 * MILLISECOND);
+    bank.habits.update(|it| it.crossing = 0.12);
+    world.sleep(8 * SECOND).await;
+    let (homes, gathered) =
+        (bank.cluster.status().await.homes, world.probe_count("placement: spreading did not pay"));
+    assert!(homes.len() == 1 && gathered == 1, "slower homes were kept: {homes:?}");
+    world.sleep(3 * SECOND).await;
+    let homes = bank.homes_when(0, |homes| homes.len() == 1).await;
+    assert_eq!(homes[0].groups[0].restraint, Some(Restraint::FoughtOver));
+    assert_eq!(bank.close(clients).await, 0);
+}
+
+#[test]
+fn tenants_go_back_to_the_hub_if_their_homes_settle_less() {
+    simulate(0..2, pages_move_slowly);
+    catch_bug_by(Bug("SpreadingIsNeverJudged"), &["slower homes"], 0..1, pages_move_slowly);
+}
+
+/// Each call of the pipeline waits for a leaf of another home, and its own home is far behind.
+async fn a_pipeline_crosses_behind_a_queue(world: World) {
+    let vary = |it: &mut Settings| {
+        // No leaf is busy enough to draw a call away.
+        (it.routing.always_divide, it.routing.hot_writes_per_second) = (true, 60);
+        it.compaction.tick = 2 * SECOND;
+    };
+    let (bank, clients) = Bank::open_with(&world, LOG_BYTES, vary).await;
+    let home = bank.spread().await[1].instance.0;
+    let own = bank.tenants_of(home).await;
+    let tenant = *own.first().unwrap();
+    // A chain that lacks more would send for all at once.
+    let others = Vec::from_iter((0..TENANTS).filter(|it| !own.contains(it)).step_by(2).take(3));
+    let origin = home % INSTANCES + 1;
+    let mut connection = connect(&bank.cluster, origin).await.unwrap();
+    let mut pay = async |payees: &[i64]| {
+        let sent = world.elapsed();
+        for &other in payees {
+            let arguments = [tenant, i64::from(origin - 1), other, 25];
+            connection.queue(&[Statement::new("CALL pay($1, $2, $3, $4)", &arguments)]);
+        }
+        for _ in payees {
+            assert_eq!(connection.reply().await.unwrap().error, None);
+            bank.tallies.lock()[usize::from(origin - 1)].0 += 1;
+        }
+        world.elapsed() - sent
+    };
+    for _ in 0..5 {
+        pay(&[tenant]).await;
+    }
+    bank.part_instances_by(60 * MILLISECOND);
+    let router = bank.cluster.stack(home).unwrap().router;
+    let throttle = world.runtime().spawn_owned({
+        let world = world.clone();
+        async move {
+            loop {
+                // Each tick of compaction opens it for a moment.
+                router.admit_at_most(Some(0.0));
+                world.sleep(10 * MILLISECOND).await;
+            }
+        }
+    });
+    world.sleep(100 * MILLISECOND).await;
+    // Its answer comes just after the queue has closed again.
+    pay(&[tenant]).await;
+    let waited = pay(&others).await;
+    assert!(
+        waited < 3500 * MILLISECOND,
+        "{} calls queued again and again for {waited:?}",
+        others.len()
+    );
+    drop(throttle);
+    bank.cluster.stack(home).unwrap().router.admit_at_most(None);
+    assert_eq!(bank.close(clients).await, 0);
+}
+
+#[test]
+fn a_pipeline_does_not_queue_again_for_each_leaf_that_it_waits_for() {
+    simulate(0..2, a_pipeline_crosses_behind_a_queue);
+    let bug = Bug("ChainsIgnoreTheirQueue");
+    catch_bug_by(bug, &["again and again"], 0..1, a_pipeline_crosses_behind_a_queue);
 }
 
 #[derive(Clone, Copy)]

@@ -60,6 +60,8 @@ struct State {
     idle: Vec<oneshot::Sender<()>>,
     /// So many of those have not been called since [`Inbox::dismiss_spare_workers`].
     spare: usize,
+    /// How long the last request that was taken had waited.
+    delay: Duration,
 }
 
 enum Entry {
@@ -102,6 +104,7 @@ impl Inbox {
             is_one_called: false,
             idle,
             spare: 0,
+            delay: Duration::ZERO,
         };
         Self {
             runtime: runtime.clone(),
@@ -128,6 +131,11 @@ impl Inbox {
         if calls > 0 {
             self.state.0.lock().queue.charge(terms, calls);
         }
+    }
+
+    /// How long the last request waited in the queue, if any has left that since the last call.
+    pub fn take_delay(&self) -> Duration {
+        std::mem::take(&mut self.state.0.lock().delay)
     }
 
     pub fn admitted_calls(&self) -> u64 {
@@ -283,6 +291,9 @@ impl Inbox {
             }
         }
         state.resumptions = 0;
+        if let Some(last) = group.get(count) {
+            state.delay = now - last.arrived_at;
+        }
         // Those that were returned have been counted. In a crowd each is taken several times, which would hide its conflicts.
         state.width.count(calls - count as u32, conflicts);
         self.review(state);

@@ -124,7 +124,7 @@ pub(crate) struct Forwarder {
     runtime: Runtime,
     membership: Membership,
     pages: Pages,
-    profiler: Arc<Profiler>,
+    pub profiler: Arc<Profiler>,
     blocked_limit: Duration,
     state: Mutex<State>,
     cancels: cancels::Cancels,

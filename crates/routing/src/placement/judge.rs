@@ -1,8 +1,10 @@
 //! What the members report to the hub, and how it makes the next routes of that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use conclave_cluster::View;
+use conclave_profile::{Profile, Wait};
 use conclave_runtime::Runtime;
 use conclave_transaction::{Database, Footprint, TreeId};
 use conclave_types::{Epoch, Member};
@@ -59,6 +61,34 @@ pub(super) struct Load {
     pub pages_out: u64,
     /// Always zero. A hub of release 0.6 or before would give its role to the member that has most.
     pub pages_cached: u64,
+    /// It is sent beside the rest, from level 7 on.
+    #[serde(skip)]
+    pub strain: Strain,
+}
+
+/// Where the time of one instance's requests went, in microseconds. The sums are estimated from a sample.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Strain {
+    /// By its own clients, wherever their requests ran.
+    pub waited: u64,
+    /// On the requests that it ran, and of that in waiting for pages from other caches.
+    pub worked: u64,
+    pub paging: u64,
+    /// How long one request has lately waited in its queue.
+    pub queue: u64,
+}
+
+impl Strain {
+    pub fn between(earlier: &Profile, profile: &Profile, queue: Duration) -> Self {
+        let own = profile.own.since(earlier.own);
+        let all = own.plus(profile.for_others.since(earlier.for_others));
+        Self {
+            waited: own.total() - own[Wait::Client],
+            worked: all.total() - all[Wait::Client] - all[Wait::Forwarding],
+            paging: all[Wait::PageTransfer],
+            queue: queue.as_micros() as u64,
+        }
+    }
 }
 
 impl Load {
@@ -71,6 +101,7 @@ impl Load {
             pages_in: pages.transfers_in,
             pages_out: pages.contended_transfers_out,
             pages_cached: 0,
+            strain: Strain::default(),
         }
     }
 
@@ -117,7 +148,7 @@ impl Judge {
     pub fn hear(
         &mut self,
         from: Member,
-        (report, mut samples): (Report, Samples),
+        (mut report, mut samples): (Report, Samples),
         routes: &Routes,
     ) {
         if self.hub != routes.hub {
@@ -136,7 +167,13 @@ impl Judge {
         self.divider.hear(samples);
         let heard = self.members.entry(from).or_default();
         let reports = heard.reports.saturating_add(1);
+        report.standing.load.strain = heard.standing.load.strain;
         *heard = Heard { standing: report.standing, reports, intervals_ago: 0, pipelines };
+    }
+
+    /// It comes just before that member's report.
+    pub fn hear_of_strain(&mut self, from: Member, strain: Strain) {
+        self.members.entry(from).and_modify(|heard| heard.standing.load.strain = strain);
     }
 
     fn count_pipelines(&mut self, runtime: &Runtime, settings: &Settings) {

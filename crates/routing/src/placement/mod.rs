@@ -20,6 +20,7 @@
 //! | module | runs on | idea |
 //! |---|---|---|
 //! | `rule`, `traffic`, `leaf_heat` | origins | count a transaction, and say where it goes |
+//! | `busy_leaves` | every member | where a transaction that crosses homes runs |
 //! | `routes`, `map` | every member | what is announced, and who inherits a home |
 //! | `shed` | homes | whether to send its clients to the others |
 //! | `judge` | the hub | from reports to routes, by those below |
@@ -27,9 +28,11 @@
 //! | `groups` | the hub | which trees must have one home |
 //! | `divider`, `survey` | the hub | which of those groups fall into ranges of keys that few transactions cross |
 //! | `planner` | the hub | which home each group or part has |
+//! | `pace`, `payoff` | the hub | when it may move more, and whether spreading pays at all |
 //! | `look_ahead` | the hub | which homes read the runs ahead for themselves |
 //! | `succession` | the hub | who stands by for it |
 
+mod busy_leaves;
 mod divider;
 mod groups;
 mod hot;
@@ -37,6 +40,8 @@ mod judge;
 mod leaf_heat;
 mod look_ahead;
 mod map;
+mod pace;
+mod payoff;
 mod planner;
 mod routes;
 mod rule;
@@ -55,6 +60,7 @@ use arc_swap::{ArcSwap, Guard};
 use conclave_cluster::{Membership, Stage};
 use conclave_mesh::Channel;
 use conclave_pages::Lsn;
+use conclave_profile::Profile;
 use conclave_runtime::{Bug, Runtime, Task};
 use conclave_transaction::{AccessSet, Database, Hooks, RowSample};
 use conclave_tree::{Forest, Side, TreeId, Want};
@@ -63,8 +69,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::busy_leaves::{BusyLeaf, BusyLeaves, OwnLeaves, ToldLeaves};
 use self::divider::Samples;
-use self::judge::{Judge, Load, Report, Standing};
+use self::judge::{Judge, Load, Report, Standing, Strain};
 use self::leaf_heat::LeafHeat;
 use self::map::DividedTrees;
 pub use self::planner::{PlacedGroup, Restraint};
@@ -100,6 +107,10 @@ enum Message {
     },
     /// From the hub, from level 6 on: the homes that look ahead for themselves.
     LookingAhead(Vec<Member>),
+    /// To the hub, from level 7 on.
+    Strain(Strain),
+    /// From one of several homes to all members, from level 7 on.
+    BusyLeaves(Vec<BusyLeaf>),
 }
 
 /// The database keeps this as its hooks, so only tasks may keep the database.
@@ -117,6 +128,8 @@ pub(crate) struct Placement {
     routes: ArcSwap<Routes>,
     changing: Mutex<()>,
     looking_ahead: ArcSwap<Vec<Member>>,
+    told_leaves: Mutex<ToldLeaves>,
+    busy_leaves: ArcSwap<BusyLeaves>,
     judge: Mutex<Judge>,
     is_leaving: AtomicBool,
     sheds_clients: AtomicBool,
@@ -138,6 +151,8 @@ impl Placement {
             routes: ArcSwap::default(),
             changing: Mutex::default(),
             looking_ahead: ArcSwap::default(),
+            told_leaves: Mutex::default(),
+            busy_leaves: ArcSwap::default(),
             judge: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             sheds_clients: AtomicBool::new(false),
@@ -210,7 +225,7 @@ impl Placement {
     /// The home of that work, if it is another instance. Work of which nothing is known yet may have any.
     pub fn other_home_of(&self, access_set: &AccessSet) -> Option<Member> {
         let routes = self.routes();
-        match routes.mapped_home(access_set).unwrap_or(routes.hub?.member) {
+        match self.mapped_home(&routes, access_set).unwrap_or(routes.hub?.member) {
             home if home != self.me => Some(home),
             _ if access_set.is_empty() => routes.map.any_home_but(self.me),
             _ => None,
@@ -271,6 +286,8 @@ impl Placement {
         match message {
             Message::Reached(position) => self.forwarder.note_log_position(from, position),
             Message::LookingAhead(homes) => self.looking_ahead.store(homes.into()),
+            Message::Strain(strain) => self.judge.lock().hear_of_strain(from, strain),
+            Message::BusyLeaves(leaves) => self.told_leaves.lock().hear(from, leaves),
             Message::Report(report) => self.hear(from, (report, Samples::default())),
             Message::SampledReport(report, samples) => self.hear(from, (report, samples)),
             Message::DividedAnnouncement { durable, mut routes, divided } => {
@@ -316,6 +333,7 @@ impl Placement {
     async fn exchange(self: Arc<Self>, database: Database) {
         let (mut total, mut patrol) = (Load::total(&database), None::<Task<()>>);
         let (mut shedding, mut tenure) = (Shedding::default(), succession::Tenure::default());
+        let (mut profile, mut own_leaves) = (Profile::default(), OwnLeaves::default());
         for intervals in 1_u64.. {
             self.runtime.sleep(self.settings.placement_interval).await;
             if self.membership.is_evicted() {
@@ -342,6 +360,8 @@ impl Placement {
             let report =
                 Report { standing, trees, pipelined: self.traffic.take_pipelined(), footprints };
             let samples = self.samples(transactions, &report, &routes);
+            self.report_strain(&mut profile, &routes);
+            self.tell_of_leaves(&mut own_leaves, &database, &routes);
             match routes.hub {
                 Some(hub) if hub.member == self.me => {
                     self.announce((report, samples.unwrap_or_default()), &routes);
@@ -366,6 +386,32 @@ impl Placement {
                 patrol = Some(self.runtime.spawn_owned(self.clone().part_leaves(routes)));
             }
         }
+    }
+
+    /// Takes the `profile` of the last call.
+    fn report_strain(&self, profile: &mut Profile, routes: &Routes) {
+        let earlier = std::mem::replace(profile, self.forwarder.profiler.profile());
+        let strain = Strain::between(&earlier, profile, self.forwarder.inbox.take_delay());
+        match routes.hub.filter(|_| self.membership.view().level >= Level::V0_7) {
+            Some(hub) if hub.member == self.me => self.judge.lock().hear_of_strain(self.me, strain),
+            Some(hub) => self.send(hub.member, &codec::encode(&Message::Strain(strain))),
+            None => {}
+        }
+    }
+
+    /// A lone hub counts them too, so that they are known from its first move on.
+    fn tell_of_leaves(&self, own: &mut OwnLeaves, database: &Database, routes: &Routes) {
+        let are_wanted = !routes.trees.hot.is_empty()
+            && self.membership.view().level >= Level::V0_7
+            && !self.runtime.planted(Bug("CrossingIgnoresBusyLeaves"));
+        own.close_interval(database.meters().leaf_writes.take(are_wanted), &self.settings);
+        let busiest = (are_wanted && !routes.map.is_empty()).then(|| own.busiest(&self.settings));
+        if let Some(busiest) = busiest.filter(|it| !it.is_empty()) {
+            self.runtime.probe("placement: a home told of its busy leaves");
+            self.tell_others(&Message::BusyLeaves(busiest.clone()));
+            self.told_leaves.lock().hear(self.me, busiest);
+        }
+        self.busy_leaves.store(self.told_leaves.lock().close_interval(&self.settings).into());
     }
 
     pub fn sheds_clients(&self) -> bool {
@@ -508,6 +554,15 @@ mod tests {
         use conclave_types::{Incarnation, NodeId};
         let home = Member { node: NodeId(2), incarnation: Incarnation(3) };
         assert_eq!(codec::encode(&Message::LookingAhead(vec![home])), [6, 1, 2, 3]);
+    }
+
+    #[test]
+    fn strain_and_busy_leaves_keep_their_bytes() {
+        let strain = Strain { waited: 1, worked: 2, paging: 3, queue: 4 };
+        assert_eq!(codec::encode(&Message::Strain(strain)), [7, 1, 2, 3, 4]);
+        let (tree, keys) = (groups::tests::tree(5), KeyRange::new(&[6], &[7]));
+        let leaves = Message::BusyLeaves(vec![BusyLeaf { tree, keys, writes_per_second: 9 }]);
+        assert_eq!(codec::encode(&leaves), [8, 1, 5, 1, 1, 6, 1, 7, 9]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ use super::groups::Group;
 use super::hot::Verdict;
 use super::judge::Load;
 use super::map::{Map, Ranges};
+use super::pace::Pace;
+use super::payoff::{Payoff, Spread};
 use crate::Settings;
 
 /// Traffic must have lasted for so many intervals before anything is moved for it.
@@ -76,7 +78,7 @@ pub struct PlacedGroup {
 pub enum Restraint {
     /// Its transactions take advisory locks, which the hub keeps.
     AdvisoryLocks,
-    /// It has lately had another home, whose pages kept coming and going.
+    /// It has lately had another home, whose pages kept coming and going, or which settled less than the hub can.
     FoughtOver,
     Light,
     /// Its keys fall into ranges, but too many transactions cross those.
@@ -130,6 +132,10 @@ pub(super) struct Planner {
     taken_back: Vec<(Vec<(TreeId, KeyRange)>, Rest)>,
     /// The pages that came and went in an interval, on all members, while the hub was the only home. A running average.
     usual_churn: f64,
+    pace: Pace,
+    payoff: Payoff,
+    /// When a member last got its first work.
+    dealt_at: u64,
     pub shown: Vec<PlacedGroup>,
 }
 
@@ -178,11 +184,17 @@ impl Planner {
         }
         if !scene.settings.always_divide {
             self.end_fights(map, scene);
+            self.judge_spreading(map, scene);
         }
         let mut lots = Vec::from_iter(groups.iter().map(|it| self.lots_of(it, map, scene)));
         self.follow_moves(scene);
+        let load_of = |member| {
+            (member, lots.iter().flatten().filter(|it| it.home == member).map(|it| it.load).sum())
+        };
+        let loads = Vec::from_iter(scene.loads.keys().copied().map(load_of));
+        self.pace.close_interval(&loads, |home| self.moved_at.contains_key(&home), scene);
         if self.fighting.is_empty() && self.intervals >= self.busy_since + INTERVALS_OF_WATCHING {
-            self.relieve_a_home(&mut Vec::from_iter(lots.iter_mut().flatten()), scene);
+            self.relieve_a_home(&mut Vec::from_iter(lots.iter_mut().flatten()), loads, scene);
         }
         self.shown.clear();
         for (group, lots) in groups.iter().zip(&lots) {
@@ -226,6 +238,18 @@ impl Planner {
         }
     }
 
+    fn judge_spreading(&mut self, map: &mut Map, scene: &Scene) {
+        let spread = if map.is_empty() {
+            Spread::Gathered
+        } else if self.intervals < self.dealt_at + INTERVALS_OF_A_MOVE.end {
+            Spread::Dealing
+        } else {
+            Spread::Dealt
+        };
+        self.payoff.close_interval(spread, scene);
+        map.retain(|_| !self.payoff.gathers());
+    }
+
     /// In a move pages go only one way.
     fn end_fights(&mut self, map: &mut Map, scene: &Scene) {
         let churn = |load: &Load| load.pages_in.min(load.pages_out);
@@ -253,6 +277,14 @@ impl Planner {
         self.fighting = map.homes().into_iter().filter(fights).map(longer).collect();
         self.rests.retain(|_, rest| rest.is_remembered(now));
         self.taken_back.retain(|(_, rest)| rest.is_remembered(now));
+        if self
+            .rests
+            .values()
+            .chain(self.taken_back.iter().map(|it| &it.1))
+            .any(|it| it.until == now)
+        {
+            self.pace.begin_anew();
+        }
         let losers = self.fighting.iter().filter(|it| *it.1 >= INTERVALS_OF_FIGHTING);
         for home in Vec::from_iter(losers.map(|it| *it.0)) {
             tracing::info!(%home, pages = total, usual = self.usual_churn, "gathering its tables, as their pages keep moving");
@@ -292,7 +324,7 @@ impl Planner {
         let rests = |tree| self.rests.get(&tree).is_some_and(|rest| self.intervals < rest.until);
         if group.trees().any(|tree| tree == TreeId::ROOT) {
             Some(Restraint::AdvisoryLocks)
-        } else if group.trees().any(rests) {
+        } else if self.payoff.gathers() || group.trees().any(rests) {
             Some(Restraint::FoughtOver)
         } else {
             let is_light = scene.settings.split_rate.is_some()
@@ -359,23 +391,30 @@ impl Planner {
     }
 
     /// Gives the least busy member its share of the load of the busiest home that can spare any.
-    fn relieve_a_home(&mut self, lots: &mut [&mut Lot], scene: &Scene) {
-        let load_of = |member| lots.iter().filter(|it| it.home == member).map(|it| it.load).sum();
-        let mut loads: Vec<(Member, f64)> =
-            scene.loads.keys().map(|&it| (it, load_of(it))).collect();
+    fn relieve_a_home(
+        &mut self,
+        lots: &mut [&mut Lot],
+        mut loads: Vec<(Member, f64)>,
+        scene: &Scene,
+    ) {
+        loads.iter_mut().for_each(|(member, load)| *load *= self.pace.handicap_of(*member));
         // Of equals the first member comes last, as it is usually the control node.
         loads.sort_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)));
         let settled = Vec::from_iter(loads.iter().filter(|it| !self.moves.contains_key(&it.0)));
-        let Some(&&(to, least)) = settled.first() else { return };
+        let Some(&&(to, least)) = settled.iter().find(|it| !self.pace.lags(it.0)) else { return };
         let under_way = self.moves.values().filter(|it| it.is_under_way).count();
         let homes = loads.iter().filter(|it| it.1 > 0.0).count().saturating_sub(under_way);
         if under_way >= if least > 0.0 { 1 } else { homes.min(MOVES_AT_ONCE_MAX) } {
             return;
         }
+        let mean = loads.iter().map(|it| it.1).sum::<f64>() / loads.len() as f64;
         for &(from, load) in settled.into_iter().rev() {
             if load < scene.split_load() || least >= load * LIGHTER {
                 return;
+            } else if least > 0.0 && !self.pace.may_give(from, load / mean) {
+                continue;
             }
+            let [giving, taking] = [from, to].map(|it| self.pace.handicap_of(it));
             let takers = || loads.iter().map(|it| it.1).filter(|&it| it < load * LIGHTER);
             let even = (load + takers().sum::<f64>()) / (1 + takers().count()) as f64;
             let mut own = Vec::from_iter(lots.iter_mut().filter(|it| it.home == from));
@@ -384,17 +423,23 @@ impl Planner {
             busiest.into_iter().for_each(|place| _ = own.remove(place));
             let (mut given, mut moved) = (0.0, 0);
             for lot in own.into_iter().filter(|it| it.may_move && it.load > 0.0) {
-                if (moved == 0 || least + given + lot.load / 2.0 <= even)
-                    && lot.load < (load - least - 2.0 * given) * NARROWING
+                if (moved == 0 || least + (given + lot.load / 2.0) * taking <= even)
+                    && lot.load * giving.midpoint(taking)
+                        < (load - least - (giving + taking) * given) * NARROWING
                 {
                     (lot.home, given, moved) = (to, given + lot.load, moved + 1);
                 }
             }
             if moved > 0 {
                 scene.runtime.probe("placement: a group was moved");
-                tracing::info!(%from, %to, count = moved, share = given / load, "moving tables or ranges to another home");
+                tracing::info!(%from, %to, count = moved, share = given * giving / load, "moving tables or ranges to another home");
                 self.moves
                     .insert(to, Move { began: self.intervals, is_under_way: true, settles: 0 });
+                self.pace.note_move();
+                if least == 0.0 {
+                    self.dealt_at = self.intervals;
+                    self.pace.begin_anew();
+                }
                 self.moved_at.extend([from, to].map(|end| (end, self.intervals)));
                 return;
             }
@@ -425,6 +470,7 @@ mod tests {
 
     use super::super::groups::Ties;
     use super::super::groups::tests::{footprint, tree};
+    use super::super::judge::Strain;
     use super::*;
 
     fn member(node: u16) -> Member {
@@ -513,6 +559,96 @@ mod tests {
             assert_eq!(rig.run(20, &slowed), 0);
             rig.loads.insert(member(2), Load::default());
             assert_eq!(rig.run(5, &slowed), 1);
+        });
+    }
+
+    #[test]
+    fn a_slow_home_that_seems_idle_gets_no_more_and_gives_work_away() {
+        with_members(4, |rig| {
+            rig.run(30, &ledgers(&[1000; 32]));
+            let is_slow = |n: u8| rig.map.home_of(tree(2 * n), &[], Side::At) == Some(member(2));
+            let slowed = Vec::from_iter((0..32).map(|n| if is_slow(n) { 600 } else { 1000 }));
+            let strain = Strain { queue: 500_000, ..Strain::default() };
+            rig.loads.insert(member(2), Load { strain, ..Load::default() });
+            assert_eq!(rig.run(2, &ledgers(&slowed)), 0);
+            rig.run(5, &ledgers(&slowed));
+            let kept = rig.groups_of_each()[1];
+            assert!(kept <= 6, "{:?}", rig.groups_of_each());
+            rig.loads.insert(member(2), Load::default());
+            rig.run(20, &ledgers(&[1000; 32]));
+            assert!(rig.groups_of_each()[1] <= kept, "{:?}", rig.groups_of_each());
+        });
+    }
+
+    #[test]
+    fn loads_that_keep_changing_are_followed_ever_more_rarely() {
+        with_members(16, |rig| {
+            rig.run(30, &ledgers(&[1000; 64]));
+            let mut minute = |minute: u64| -> usize {
+                let load = |turn, n: u64| if (n * 7 + turn * 5) % 16 < 4 { 2000 } else { 600 };
+                let traffic = |turn| ledgers(&Vec::from_iter((0..64).map(|n| load(turn, n))));
+                (12 * minute..12 * (minute + 1)).map(|turn| rig.run(5, &traffic(turn))).sum()
+            };
+            let moves = [0, 1, 2].map(&mut minute);
+            assert!(moves[0] <= 10 && moves[1] <= 2 && moves[2] <= 1, "{moves:?}");
+        });
+    }
+
+    /// Has the two members settle so many in an interval, with the hub's `queue` and this share of `paging`.
+    fn feel(rig: &mut Rig, commits: u64, queue: u64, paging: f64) {
+        let (worked, pages) = (1_000_000, (1000.0 * paging) as u64);
+        let strain = Strain { waited: worked, worked, paging: 1000 * pages, queue };
+        let load = Load { commits, pages_in: pages, pages_out: pages, strain, ..Load::default() };
+        rig.loads.insert(member(1), load);
+    }
+
+    /// Returns once the second of two ledgers has left a hub that had 10,000 in an interval, and this `queue`.
+    fn spread(rig: &mut Rig, queue: u64) -> Vec<(Footprint, u64)> {
+        let traffic = ledgers(&[2000, 1000]);
+        feel(rig, 10_000, queue, 0.0);
+        assert_eq!(rig.run(3, &traffic), 1);
+        traffic
+    }
+
+    #[test]
+    fn homes_that_settle_less_than_the_hub_are_gathered_and_tried_again_only_if_it_has_a_queue() {
+        for (paging, queue) in [(0.6, 9000), (0.0, 9000), (0.6, 0)] {
+            with_members(2, move |rig| {
+                let traffic = spread(rig, queue);
+                feel(rig, 6000, 0, paging);
+                assert_eq!(rig.run(4, &traffic), 1);
+                assert_eq!(rig.planner.shown[1].restraint, Some(Restraint::FoughtOver));
+                feel(rig, 10_000, queue, 0.0);
+                assert_eq!(rig.run(55, &traffic), 0);
+                assert_eq!(rig.run(10, &traffic), usize::from(queue > 0));
+            });
+        }
+    }
+
+    #[test]
+    fn homes_stay_if_they_settle_more_or_clients_send_less_or_something_else_slows_them_later() {
+        with_members(2, |rig| {
+            let traffic = spread(rig, 9000);
+            feel(rig, 5000, 0, 0.0);
+            rig.loads.values_mut().for_each(|load| load.strain.waited /= 2);
+            assert_eq!(rig.run(20, &traffic), 0);
+            feel(rig, 25_000, 0, 0.6);
+            assert_eq!(rig.run(30, &traffic), 0);
+            feel(rig, 3000, 0, 0.0);
+            assert_eq!(rig.run(30, &traffic), 0);
+        });
+    }
+
+    #[test]
+    fn a_jam_has_the_hub_tried_once_at_a_rate_that_it_has_never_had() {
+        with_members(2, |rig| {
+            let traffic = spread(rig, 0);
+            feel(rig, 50_000, 0, 0.7);
+            assert_eq!([rig.run(9, &traffic), rig.run(4, &traffic)], [0, 1]);
+            feel(rig, 30_000, 9000, 0.0);
+            assert_eq!(rig.run(5, &traffic), 1, "the hub is slower still");
+            feel(rig, 50_000, 0, 0.7);
+            assert_eq!(rig.run(100, &traffic), 0);
         });
     }
 

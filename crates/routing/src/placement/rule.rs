@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 
+use arc_swap::ArcSwap;
 use conclave_pages::Mode;
 use conclave_transaction::{AccessSet, Intent};
 use conclave_tree::{Side, TreeId, Want};
@@ -9,11 +10,14 @@ use conclave_types::Member;
 use smallvec::SmallVec;
 
 use super::Placement;
+use super::busy_leaves::BusyLeaves;
 use super::leaf_heat::LeafHeat;
 use super::routes::Routes;
 
 /// So many of a transaction's rows decide on its home.
 const VOTERS_MAX: usize = 16;
+/// One with more goes by their number alone.
+const WEIGHED_WANTS_MAX: usize = 2 * VOTERS_MAX;
 
 impl Placement {
     /// Counts a transaction that has arrived, and returns its home if it had better go there.
@@ -80,7 +84,8 @@ impl Placement {
         access_set: &AccessSet,
         missed: &[TreeId],
     ) -> Option<Member> {
-        let home = routes.mapped_home(access_set).unwrap_or_else(|| self.hub_or_guess(routes));
+        let home =
+            self.mapped_home(routes, access_set).unwrap_or_else(|| self.hub_or_guess(routes));
         if home == self.me {
             return None;
         }
@@ -127,29 +132,42 @@ impl Placement {
         }
         trees
     }
+
+    /// A transaction's home, if the map says anything of it.
+    #[inline]
+    pub(super) fn mapped_home(&self, routes: &Routes, access_set: &AccessSet) -> Option<Member> {
+        (!routes.map.is_empty()).then(|| routes.elect_home(access_set, &self.busy_leaves))?
+    }
 }
 
 impl Routes {
-    /// A transaction's home, if the map says anything of it. One that crosses runs where it writes most, and
-    /// fetches the other leaves. Rows whose keys are unknown decide only if no others do.
-    #[inline]
-    pub fn mapped_home(&self, access_set: &AccessSet) -> Option<Member> {
-        if self.map.is_empty() { None } else { self.elect_home(access_set) }
-    }
-
-    fn elect_home(&self, access_set: &AccessSet) -> Option<Member> {
+    /// One that crosses runs where the leaves that it writes weigh most, and fetches the others. Rows whose keys
+    /// are unknown decide only if no others do.
+    fn elect_home(&self, access_set: &AccessSet, busy: &ArcSwap<BusyLeaves>) -> Option<Member> {
         let wants = |mode| access_set.wants().filter(move |it| it.mode == mode).take(VOTERS_MAX);
         let mapped = |want: Want| self.map.home_of(want.tree, want.key, want.side);
         let hub = |tree| self.hub.filter(|_| self.trees.is_hot(tree)).map(|hub| hub.member);
-        let written = wants(Mode::Exclusive).filter_map(|it| mapped(it).or_else(|| hub(it.tree)));
+        let written = || {
+            wants(Mode::Exclusive).filter_map(|it| Some((it, mapped(it).or_else(|| hub(it.tree))?)))
+        };
+        let mut homes = written().map(|it| it.1);
+        if let Some(first) = homes.next() {
+            return match homes.all(|it| it == first) {
+                true => Some(first),
+                // Its busiest leaves may be among those that have no vote.
+                false if access_set.wants().count() > WEIGHED_WANTS_MAX => {
+                    commonest(written().map(|it| it.1), VOTERS_MAX)
+                }
+                false => busy.load().heaviest(written()),
+            };
+        }
         let unkeyed = |intent| {
             let trees = access_set.unkeyed().filter(move |it| it.1 == intent).map(|it| it.0);
             trees.filter(|tree| !self.map.divided.contains_key(tree)).take(VOTERS_MAX)
         };
         let of_tree = |tree| self.map.home_of(tree, &[], Side::At);
         let written_somewhere = unkeyed(Intent::Write).filter_map(|it| of_tree(it).or(hub(it)));
-        commonest(written, wants(Mode::Exclusive).count())
-            .or_else(|| commonest(written_somewhere, VOTERS_MAX))
+        commonest(written_somewhere, VOTERS_MAX)
             .or_else(|| commonest(wants(Mode::Shared).filter_map(mapped), VOTERS_MAX))
             .or_else(|| commonest(unkeyed(Intent::Read).filter_map(of_tree), VOTERS_MAX))
     }

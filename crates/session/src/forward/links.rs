@@ -15,7 +15,7 @@ use conclave_execute::work::Work;
 use conclave_plan::catalog::Table;
 use conclave_plan::stop::{Decline, Flow, Stop};
 use conclave_routing::{Chain, Forwarded, Pauses, RequestId};
-use conclave_runtime::Instant;
+use conclave_runtime::{Bug, Instant};
 use conclave_transaction::{AccessSet, SessionId};
 use conclave_types::codec;
 use futures::future::poll_immediate;
@@ -25,7 +25,8 @@ use super::reply::{BLOCKED_AFTER, Form, Verdict, declined, is_blocked, lost, rep
 use super::stage::{Ground, OpenChain, Stage};
 use crate::script::{Ending, Script, Site, WIDE_STATEMENTS};
 
-/// Only its first call may go on after a chain has run for so long.
+/// Only its first call may go on after a chain has run for so long, or for as long as that call has taken to come through.
+/// The rest would queue again. If each wait for a page ended the chain, its last call would queue once for each before it.
 const CHAIN_TIME_MAX: Duration = Duration::from_millis(50);
 /// After so long it ends at its next pause, if another role is waiting.
 const TURN: Duration = Duration::from_millis(2);
@@ -80,7 +81,9 @@ impl Runner {
             runtime.probe("sql: a hub went on with a chain");
             open.follow(&script.work, matches!(outcome, Ok(Ending::Committed)), runtime);
             if position == 1 {
-                deadline = deadline.min(now + CHAIN_TIME_MAX);
+                let is_hasty = runtime.planted(Bug("ChainsIgnoreTheirQueue"));
+                let taken = if is_hasty { Duration::ZERO } else { now - forwarded.arrived_at };
+                deadline = deadline.min(now + CHAIN_TIME_MAX.max(taken));
                 (turn_ends, next_pause) = (now + TURN, now + PAUSE_INTERVAL);
             }
             let is_pause_due = place == open.staged.end || now >= next_pause;

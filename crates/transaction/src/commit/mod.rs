@@ -115,6 +115,9 @@ impl<'a> Committer<'a> {
         if timestamp.0.is_multiple_of(shared.settings.growth_sampling) {
             shared.meters.lookups.add(reads);
             shared.meters.footprints.add(proposal, shared.settings.growth_sampling);
+            if header.is_some() {
+                shared.meters.leaf_writes.add(proposal, latched, shared.settings.growth_sampling);
+            }
         }
         if header.is_some() {
             self.respect_priorities(proposal, latched)?;
