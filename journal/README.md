@@ -1069,6 +1069,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1212. What reports and its own clients cost the hub](decisions/1212-what-reports-and-clients-cost-the-hub.md)
 - [900. What has run decides where work goes](decisions/900-what-has-run-decides-where-work-goes.md)
 - [1100. The hub is never blamed for a fight](decisions/1100-the-hub-is-never-blamed-for-a-fight.md)
+- [1400. Warm spares are filled from the disks, and stand in with what they have](decisions/1400-spares-are-filled-from-the-disks.md)
+- [1401. Lost pages are passed on to the home that uses them](decisions/1401-lost-pages-are-passed-on.md), measured [on separate machines](checks/a-hub-that-is-never-cold.md)
+- [A half-filled warm spare was thrown away](bugs/a-half-filled-spare-was-thrown-away.md)
 - [1230. Only pages that leave just after they came count as a fight](decisions/1230-only-brief-stays-count-as-a-fight.md), found by [sixteen instances against four](checks/sixteen-against-four.md)
 - [1420. A payment that crosses runs at its busiest leaf](decisions/1420-crossing-payments-run-at-their-busiest-leaf.md)
 - [1421. Spreading must pay, and come to rest](decisions/1421-spreading-must-pay-and-come-to-rest.md)

@@ -176,6 +176,11 @@ impl Membership {
         self.agent().quicker_members.read(|members| members.contains(&other))
     }
 
+    /// The other members that run markedly later than most, though perhaps not enough to be evicted.
+    pub fn ailing_members(&self) -> Vec<Member> {
+        self.agent().know(|knowledge| knowledge.ailing_members())
+    }
+
     /// Succeeds only if no view without this member had been published anywhere at the time of the
     /// call, which is when the question is queued. It waits while no vote-disk majority answers.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Evicted>> + Send + '_ {

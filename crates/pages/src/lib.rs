@@ -64,6 +64,9 @@
 //!     member has passed it on, and has a past image or has its log read (`locks::past`). Any other is at or below the mark.
 //! 13. **A write counts once it is on every mirror of one place:** the data file, or an off-load file. Whoever does not find the
 //!     marked write in the first reads all the others. One of those goes only after a later write of each of its pages is stamped.
+//! 14. **A warm spare's copy is a version that its page has had, and its cover names only logs that it has absorbed and kept.** A copy
+//!     begins as a loan, an image in a log, or the write that a mark has named. So by 12 it is current once it has taken
+//!     the changes that a recovery finds, and has reached the page's mark. No other is adopted. Pages that move in bulk take their locks as any do.
 //!
 //! Mutexes are taken in the order: gate; one directory partition or one holder; latches
 //! in rising order of page; one partition of warm spare copies; anything else.
@@ -92,6 +95,7 @@ mod stranded;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod warm_spare;
+mod window;
 mod witness;
 
 pub use age::Age;

@@ -65,6 +65,9 @@ pub struct Settings {
     pub scan_chunk_bytes: usize,
     /// Lost pages that are rebuilt at once without having been asked for.
     pub sweep_pages: usize,
+    /// How much of its free cache a warm spare may fill with entries that wait for their pages. It
+    /// has a quarter of `recovery_bytes` for them in any case.
+    pub pending_bytes: u64,
     /// How often a warm spare looks how far its primary's log has grown.
     pub follow_interval: Duration,
     /// How fast a draining member sends pages away. Those that are asked for count, and those that
@@ -100,6 +103,7 @@ impl Default for Settings {
             image_after_changes: 2048,
             scan_chunk_bytes: 2 << 20,
             sweep_pages: 1024,
+            pending_bytes: REDO_TARGET_BYTES,
             follow_interval: Duration::from_millis(25),
             handover_pages_per_second: 12_000,
             handover_duration: Duration::from_secs(60),

@@ -166,6 +166,12 @@ impl<'a> StoredPage<'a> {
         self.best().filter(|(version, _)| *version >= self.floor())
     }
 
+    /// The only copy, if it is the very write that the mark names.
+    pub fn marked_write(&self) -> Option<(Version, &'a Body)> {
+        let is_marked = self.mark.names_a_write() && Mark::of(self.copies[0]) == self.mark;
+        self.current().filter(|_| is_marked && self.is_unanimous())
+    }
+
     /// Whether all its copies are current.
     pub fn is_last_write(&self) -> bool {
         self.is_unanimous() && self.current().is_some()

@@ -39,6 +39,7 @@ impl Setup {
             redo: conclave_redo::Settings { capacity_bytes: 4096 * KIB, ..Default::default() },
             checkpoint_duration: Duration::from_secs(2),
             scan_chunk_bytes: 128 << 10,
+            pending_bytes: 0,
             growth_bytes: 1024 * KIB,
             ..Settings::default()
         };
@@ -65,6 +66,7 @@ impl Setup {
             sweep_pages: *world.choose(&[1, 1024]),
             read_ahead_bytes: *world.choose(&[32, 16_384]) * KIB,
             past_images: *world.choose(&[4, 8192, 8192]),
+            pending_bytes: *world.choose(&[0, 16_384]) * KIB,
             ..small.pages
         };
         Self { pages, ..small }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 /// From the bottom up. The first few are vocabulary, and the rest are in the table in `lib.rs`.
-const MODULES: &str = "page error event settings statistics queue clock age context \
+const MODULES: &str = "page error event settings statistics queue window clock age context \
     witness stored offload file stranded cache replay peers locks disk warm_spare recovery checkpoint instance";
 
 /// The first word of each path from the crate's root, outside comments and tests.

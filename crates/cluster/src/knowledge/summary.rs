@@ -193,6 +193,22 @@ impl Knowledge {
         quick.map(|member_info| member_info.member).collect()
     }
 
+    /// The members whose timers or vote disks are markedly later than most members', or that have not said.
+    pub fn ailing_members(&self) -> Vec<Member> {
+        const MARGIN: Duration = Duration::from_millis(5);
+        let admitted = self.record.iter().flat_map(|record| record.admitted());
+        let delay = |token| Some(self.lives.get(&token)?.report.as_ref()?.vigour.delay);
+        let others = admitted.filter(|it| it.token != self.token);
+        let mut delays =
+            Vec::from_iter(others.map(|it| (delay(it.token).unwrap_or(Duration::MAX), it.member)));
+        delays.sort_unstable();
+        let Some(&(usual, _)) = delays.get(delays.len().saturating_sub(1) / 2) else {
+            return Vec::new();
+        };
+        let limit = usual.saturating_mul(2).saturating_add(MARGIN);
+        delays.into_iter().filter(|it| it.0 > limit).map(|it| it.1).collect()
+    }
+
     /// Whether the vote disks are late, or silent, for every member. No other would then do better, and
     /// none can be evicting this one.
     pub fn shares_its_vote_silence(&self) -> bool {

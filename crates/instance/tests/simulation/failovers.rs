@@ -6,7 +6,7 @@ use std::time::Duration;
 use conclave_instance::Stop;
 use conclave_instance::testing::SimulatedCluster;
 use conclave_routing::WarmSparePolicy;
-use conclave_simulator::{Process, World, simulate};
+use conclave_simulator::{LinkQuality, Process, World, simulate};
 
 use crate::drains::{ask, connect, start_with};
 use crate::lasting::write_everywhere;
@@ -63,6 +63,30 @@ fn the_death_of_the_hub_and_then_of_its_heir_each_cost_half_a_second_and_a_rejoi
             world.sleep(SECOND).await;
         };
         assert_within(longest_wait(&cluster, &[1, 2], rejoin).await, 100);
+    });
+}
+
+/// The spare is ready, and then its machine becomes late, though not enough to be evicted.
+#[test]
+fn a_member_that_is_well_succeeds_the_hub_before_one_that_ails() {
+    simulate([1, 3], |world| async move {
+        let cluster = start(&world).await;
+        let spare = || cluster.stack(1).unwrap().router.statistics().standby.map(|it| it.node.0);
+        assert_eq!((hub_of(&cluster), spare()), (5, Some(4)));
+        for disk in cluster.disks() {
+            let delay = 11 * MILLISECOND..12 * MILLISECOND;
+            world.set_link_quality(&cluster.node(4), &disk, LinkQuality { delay, loss: 0.0 });
+        }
+        world.until(3 * SECOND, || spare() == Some(3)).await;
+        let death = async {
+            world.sleep(10 * MILLISECOND).await;
+            cluster.node(5).kill();
+            world.sleep(4 * SECOND).await;
+        };
+        assert_within(longest_wait(&cluster, &[1, 2], death).await, 500);
+        assert_eq!((hub_of(&cluster), spare()), (3, Some(2)));
+        assert!(cluster.stack(3).unwrap().pages.statistics().rebuilt_pages > 0);
+        assert_eq!(cluster.stack(4).unwrap().pages.statistics().rebuilt_pages, 0);
     });
 }
 

@@ -15,7 +15,7 @@ use crate::page::{self, Apply, BLANK, Block, Body, FORMAT, PageCopy, PageId, Ver
 use crate::replay::{Lost, LostRedo};
 use crate::stored::StoredPage;
 use crate::stranded::{Stranded, StrandedRedo};
-use crate::witness::Mark;
+use crate::witness::{Mark, SHEET_PAGES};
 
 /// The most pages in one read.
 const READ_PAGES_MAX: u64 = 32;
@@ -25,7 +25,7 @@ const GAP_PAGES_MAX: u64 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Divides `jobs`, which are in order, into those whose pages are read together.
-fn runs_of<T>(jobs: Vec<(PageId, T)>) -> impl Iterator<Item = Vec<(PageId, T)>> {
+pub(crate) fn runs_of<T>(jobs: Vec<(PageId, T)>) -> impl Iterator<Item = Vec<(PageId, T)>> {
     let mut jobs = jobs.into_iter().peekable();
     std::iter::from_fn(move || {
         let mut run = vec![jobs.next()?];
@@ -41,8 +41,21 @@ fn runs_of<T>(jobs: Vec<(PageId, T)>) -> impl Iterator<Item = Vec<(PageId, T)>> 
 }
 
 /// The first page of such a run, and how many its read takes.
-fn extent_of<T>(run: &[(PageId, T)]) -> (PageId, u64) {
+pub(crate) fn extent_of<T>(run: &[(PageId, T)]) -> (PageId, u64) {
     (run[0].0, run[run.len() - 1].0.0 + 1 - run[0].0.0)
+}
+
+/// Groups `pages`, which come with their weights, by their sheets of marks. Neighbours are read together, so each
+/// group is in order. Those with the busiest pages come first.
+pub(crate) fn busiest_sheets_first(mut pages: Vec<(PageId, usize)>) -> Vec<Vec<(PageId, usize)>> {
+    pages.sort_unstable();
+    pages.dedup_by_key(|(page, _)| *page);
+    let sheets = pages.chunk_by(|a, b| a.0.0 / SHEET_PAGES == b.0.0 / SHEET_PAGES);
+    let mut sheets = Vec::from_iter(sheets.map(Vec::from));
+    sheets.sort_by_cached_key(|sheet| {
+        std::cmp::Reverse(sheet.iter().map(|(_, weight)| weight).sum::<usize>() / sheet.len())
+    });
+    sheets
 }
 
 pub(crate) struct Loader {

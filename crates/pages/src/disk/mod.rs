@@ -7,5 +7,5 @@ mod load;
 mod write;
 
 pub(crate) use self::evict::Evictor;
-pub(crate) use self::load::Loader;
+pub(crate) use self::load::{Loader, busiest_sheets_first, extent_of, runs_of};
 pub(crate) use self::write::PageWriter;

@@ -20,7 +20,7 @@ use conclave_redo::{Lsn, Redo, Reservation};
 use conclave_runtime::{Bug, Runtime};
 use conclave_storage::{DiskGroup, Purpose};
 use conclave_types::BLOCK_SIZE;
-use conclave_types::Member;
+use conclave_types::{Member, NodeId};
 
 use self::dispatch::Gate;
 use crate::age::Age;
@@ -92,7 +92,7 @@ impl Instance {
             mesh: context.membership.mesh().clone(),
             clock: Clock::new(&context.runtime, context.membership.view().control == context.me),
         });
-        let warm_spare = WarmSpare::new(&context, &cache, &redo, &post, apply);
+        let warm_spare = WarmSpare::new(&context, &cache, &redo, &file, &post, apply);
         let locks = Locks::start(&context, &cache, &redo, &post, warm_spare.clone());
         let writer = PageWriter::start(&context, &cache, &redo, &file, &locks);
         let stranded = StrandedRedo::start(&context, file.group());
@@ -447,6 +447,11 @@ impl Pages {
     /// The same, but leaving a recovery to another warm spare if one is ready.
     pub fn stand_second_for(&self, primary: Member) -> bool {
         self.0.warm_spare.stand_by_for(Some(primary), true)
+    }
+
+    /// Says which members are sent the work of others. Lost pages are passed on only to one of those.
+    pub fn set_homes(&self, homes: impl IntoIterator<Item = NodeId>) {
+        *self.0.recovery.homes.lock() = homes.into_iter().collect();
     }
 
     /// Tells a warm spare how to have the processor load what changes will need, some time before it applies them.

@@ -257,6 +257,14 @@ impl Directory {
         None
     }
 
+    pub fn is_held(&self, page: PageId) -> bool {
+        !self.holders_of(page).all.is_empty()
+    }
+
+    pub fn owner_of(&self, page: PageId) -> Option<NodeId> {
+        self.holders_of(page).owner
+    }
+
     fn holders_of(&self, page: PageId) -> Holders {
         self.holders.get(&page).copied().unwrap_or_default()
     }

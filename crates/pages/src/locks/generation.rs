@@ -67,7 +67,7 @@ impl Locks {
     }
 
     /// Those of `found` that have no owner, unless `generation` is over. They stay blocked, and so
-    /// without one, until they are inherited.
+    /// without one and without new holders, until they are inherited.
     pub fn lost_among(
         &self,
         generation: Epoch,
@@ -76,6 +76,7 @@ impl Locks {
     ) -> Option<Lost> {
         let directory = self.directory(partition);
         found.retain(|&(page, _)| directory.may_be_lost(page));
+        found.iter_mut().for_each(|(page, redo)| redo.is_unshared = !directory.is_held(*page));
         (directory.roster().generation == generation).then_some(found)
     }
 
@@ -98,9 +99,27 @@ impl Locks {
         count
     }
 
-    /// The lost pages that are owned here, and have yet to be rebuilt.
-    pub fn backlog(&self) -> Vec<PageId> {
+    /// The lost pages that are owned here, and have yet to be rebuilt, each with its [weight](LostRedo::weight).
+    pub fn backlog(&self) -> Vec<(PageId, usize)> {
         Partition::all().flat_map(|it| self.holder_of(it).backlog()).collect()
+    }
+
+    pub fn free_frames(&self) -> usize {
+        self.cache.frames().free_count()
+    }
+
+    /// Whether a page that was inherited is still owned here, and has not been used.
+    pub fn is_unused(&self, page: PageId) -> bool {
+        self.holder(page).has_used(self, page) == Some(false)
+    }
+
+    /// Who has come to use a page that was inherited, as far as is known here.
+    pub fn user_of(&self, page: PageId) -> Option<NodeId> {
+        let has_used = self.holder(page).has_used(self, page);
+        match has_used {
+            Some(has_used) => has_used.then_some(self.context.me.node),
+            None => self.directory(Partition::of(page)).owner_of(page),
+        }
     }
 
     /// A change that the recovery has not found was written, and so marked. So what reaches the mark is current.
@@ -109,6 +128,10 @@ impl Locks {
         let is_trusting = runtime.planted(Bug("TrustOldStandbyCopies"));
         let floor = if is_trusting { Version(0) } else { mark.version };
         let rebuilt = redo.take_rebuilt(self.cache.apply, floor);
+        assert!(
+            is_trusting || rebuilt.as_ref().is_none_or(|it| it.version >= mark.version),
+            "pages invariant 14: a stale copy is adopted"
+        );
         rebuilt.inspect(|_| runtime.probe("pages: a lost page was rebuilt from its standby copy"))
     }
 

@@ -4,7 +4,7 @@
 //! read a `share` of the rest each, or have read it `ahead`, and send the changes to suspect pages
 //! to those pages' lock masters. A lock master then becomes the owner
 //! of each page that has changes and no owner, and opens its partition. It rebuilds such a page when it
-//! is first asked for, and sweeps up the rest behind the traffic. If the dead member had an
+//! is first asked for, and sweeps up the rest behind the traffic. It passes them on (`pass_on`) to the member that wants them. If the dead member had an
 //! warm spare, that takes the part of all the lock masters, and most of the reading is spared.
 //!
 //! Recovery writes no redo and leaves no state on disk, so it can be stopped anywhere and run again.
@@ -13,18 +13,18 @@
 mod ahead;
 pub(crate) mod dead_log;
 mod inbox;
+mod pass_on;
 mod reconfigure;
 mod scan;
 mod share;
 mod sweep;
-mod window;
 
 use std::sync::Arc;
 
 use conclave_cluster::{Awaited, Stage};
 use conclave_redo::{LogSpan, Redo};
 use conclave_runtime::Watched;
-use conclave_types::{Epoch, HashMap, Member, NodeId};
+use conclave_types::{Epoch, NodeId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -32,6 +32,7 @@ use crate::context::Context;
 use crate::error::Error;
 use crate::file::DataFile;
 use crate::locks::Locks;
+use crate::page::PageId;
 use crate::peers::meeting::await_members;
 use crate::peers::message::{Message, Post, Selection, ToRecovery};
 use crate::peers::report::Cover;
@@ -61,8 +62,8 @@ pub(crate) struct Recovery {
     warm_spare: Arc<WarmSpare>,
     inbox: Watched<Inbox>,
     ahead: ReadAhead,
-    /// The writers of the dead logs whose lost pages all went to one warm spare, and that warm spare.
-    heirs: Mutex<HashMap<Member, Member>>,
+    /// The members that are sent the work of others.
+    pub homes: Mutex<Vec<NodeId>>,
     /// The last generation whose recovery got far enough for every page to be served.
     last_opened: Watched<Option<Epoch>>,
 }
@@ -76,7 +77,7 @@ impl Recovery {
         locks: &Arc<Locks>,
         warm_spare: &Arc<WarmSpare>,
     ) -> Arc<Self> {
-        let (inbox, ahead, heirs, last_opened) = Default::default();
+        let (inbox, ahead, homes, last_opened) = Default::default();
         let recovery = Arc::new(Self {
             context: context.clone(),
             redo: redo.clone(),
@@ -86,7 +87,7 @@ impl Recovery {
             warm_spare: warm_spare.clone(),
             inbox,
             ahead,
-            heirs,
+            homes,
             last_opened,
         });
         context.spawn(recovery.clone().announce_log());
@@ -148,12 +149,9 @@ impl Recovery {
             partitions_per_pass = self.context.runtime.random_in(64..512);
         }
 
-        let is_listed = |dead: Member| dead_logs.iter().any(|log| log.member == dead);
-        self.heirs.lock().retain(|dead, heir| is_listed(*dead) && roster.contains(*heir));
-        let has_an_heir = |dead| self.heirs.lock().contains_key(&dead);
-        let offer = self.warm_spare.offer_cover(roster, &logs, has_an_heir);
+        let offer = self.warm_spare.offer_cover(roster, &logs);
         let offer = self.context.recovery.during(Awaited::Logs, offer).await;
-        let mut has_stood_in = false;
+        let (mut has_stood_in, mut inherited) = (false, Vec::new());
         for pass in 0.. {
             let count = suspects.len().min(partitions_per_pass.max(1) as usize);
             let wanted: Vec<_> = suspects.drain(..count).collect();
@@ -187,7 +185,9 @@ impl Recovery {
                 break;
             }
             self.context.runtime.probe("pages: recovery took another pass");
-            self.sweep(false).await;
+            let backlog = self.locks.backlog();
+            inherited.extend(&backlog);
+            self.sweep(backlog, false).await;
         }
         drop(offer);
         let spent =
@@ -204,9 +204,23 @@ impl Recovery {
         if let Some(replica) = spent {
             replica.release(&self.context.runtime).await;
         }
-        self.sweep(has_stood_in).await;
+        self.sweep_and_pass_on(inherited, has_stood_in).await;
         self.locks.forget_marks();
         Ok(())
+    }
+
+    /// Some pages may have been `inherited` in earlier passes. The passing on outlasts the generation.
+    async fn sweep_and_pass_on(
+        self: &Arc<Self>,
+        mut inherited: Vec<(PageId, usize)>,
+        has_stood_in: bool,
+    ) {
+        let backlog = self.locks.backlog();
+        inherited.extend(&backlog);
+        if !inherited.is_empty() {
+            self.context.runtime.spawn(self.clone().pass_on(inherited, has_stood_in));
+        }
+        self.sweep(backlog, has_stood_in).await;
     }
 
     /// Returns what all members want of this pass, whether any needs another, and who covers a log.
@@ -263,8 +277,7 @@ impl Recovery {
         let suspects = if replica.is_some() { all_wanted.clone() } else { Vec::new() };
         let rest = Vec::from_iter(logs.iter().map(|&log| cover.rest_of(log)));
         self.scan(roster, pass, all_wanted, &rest, Some(warm_spare)).await?;
-        let covered = cover.predecessors.iter().chain([&cover.member]);
-        self.heirs.lock().extend(covered.map(|&dead| (dead, roster.member(warm_spare))));
+        self.warm_spare.note_heir(&cover, roster.member(warm_spare));
         let Some((replica, _)) = replica else { return Ok(0) };
 
         self.context.runtime.probe("pages: a standby recovered its primary");

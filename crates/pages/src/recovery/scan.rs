@@ -17,7 +17,7 @@ use crate::peers::message::{Selection, ToRecovery};
 use crate::peers::roster::{PARTITION_COUNT, Partition, Roster};
 use crate::recovery::Recovery;
 use crate::recovery::ahead::latest_first;
-use crate::recovery::window::Window;
+use crate::window::Window;
 
 /// Chunks in progress at once: enough to overlap reading, sorting and sending.
 const WORKERS_MIN: usize = 4;

@@ -10,6 +10,8 @@ use crate::cache::image;
 use crate::page::{Apply, PageCopy, PageId, Version};
 use crate::replay::WarmSpareCopy;
 
+const USUAL_ENTRY_BYTES: usize = 64;
+
 /// Some lost pages of one partition.
 pub(crate) type Lost = Vec<(PageId, LostRedo)>;
 
@@ -73,6 +75,12 @@ impl LostRedo {
     /// A version of the page that may spare a read of the disks.
     pub fn warm_spare_copy(&self) -> Option<&PageCopy> {
         self.warm_spare_copy.as_ref()?.copy.as_ref()
+    }
+
+    /// About how many entries there are. A page that has had many will be wanted soon.
+    pub fn weight(&self) -> usize {
+        let pending = self.warm_spare_copy.as_ref().map_or(0, |it| it.pending.len());
+        self.places.len() + pending.div_ceil(USUAL_ENTRY_BYTES)
     }
 
     /// The page, if the warm spare copy leads to `floor` or beyond. Nothing else of this may be used then: a copy that
@@ -151,6 +159,8 @@ impl LostRedo {
             changes.retain(|change| change.version > copy.version);
         }
         changes.sort_unstable_by_key(|change| change.version);
+        // A warm spare may have absorbed a part of a log that it does not cover.
+        changes.dedup_by(|one, other| one.version == other.version && one.bytes == other.bytes);
         for Change { version, bytes, .. } in changes {
             assert_ne!(
                 version, copy.version,
@@ -200,6 +210,7 @@ mod tests {
     #[test]
     fn logs_merge_by_version_and_a_gap_is_never_skipped() {
         assert_eq!(replayed(2, &[5, 1, 3, 4], None), Some(vec![3, 4, 5]));
+        assert_eq!(replayed(2, &[4, 3, 4], None), Some(vec![3, 4]));
         assert_eq!(replayed(9, &[5, 1], None), Some(vec![]));
         assert_eq!(replayed(2, &[3, 5], None), None);
         assert_eq!(replayed(2, &[4], None), None);

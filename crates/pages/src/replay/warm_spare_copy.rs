@@ -22,7 +22,9 @@ pub(crate) struct WarmSpareCopy {
     pub copy: Option<PageCopy>,
     /// The entries that `copy` does not lead to, because the page was changed elsewhere before them.
     pub pending: Vec<u8>,
-    /// The end of the record with the last entry.
+    /// No entry in `pending` is earlier.
+    pending_from: Version,
+    /// The end of the record with the last entry in the primary's own log.
     pub seen_at: Lsn,
 }
 
@@ -37,6 +39,9 @@ impl WarmSpareCopy {
             return;
         }
         if !change.is_image && change.version != self.version().next() {
+            if self.pending.is_empty() || change.version < self.pending_from {
+                self.pending_from = change.version;
+            }
             return self.pending.extend_from_slice(change.encoded);
         }
         let blank = || PageCopy::new(change.page, Version(0), &BLANK);
@@ -44,11 +49,11 @@ impl WarmSpareCopy {
         copy.version = change.version;
         if change.is_image {
             image::unpack(change.bytes, &mut copy.body);
-            // What is pending may be of another log, and later.
-            self.absorb_pending(apply);
         } else {
             apply(&mut copy.body, change.bytes);
         }
+        // What is pending may be of another log, and later.
+        self.absorb_pending(apply);
     }
 
     fn seed(&mut self, apply: Apply, copy: PageCopy) {
@@ -59,8 +64,13 @@ impl WarmSpareCopy {
     }
 
     fn absorb_pending(&mut self, apply: Apply) {
+        if self.pending.is_empty() || self.pending_from > self.version().next() {
+            return;
+        }
         let pending = std::mem::take(&mut self.pending);
-        entry::changes(&pending).for_each(|change| self.absorb(apply, change));
+        let mut changes = Vec::from_iter(entry::changes(&pending));
+        changes.sort_by_key(|change| change.version);
+        changes.into_iter().for_each(|change| self.absorb(apply, change));
     }
 }
 
@@ -121,16 +131,16 @@ impl WarmSpareCopies {
     /// Takes the next entry of the log. Returns whether its page has just come to need a seed, or to be worth one.
     pub fn absorb(&mut self, apply: Apply, change: Change, position: Lsn) -> bool {
         let (before, after) = self.change(change.page, |warm_spare_copy| {
-            warm_spare_copy.seen_at = position;
+            warm_spare_copy.seen_at = warm_spare_copy.seen_at.max(position);
             warm_spare_copy.absorb(apply, change);
         });
         before == 0 && after > 0 || before < BUSY_BYTES && after >= BUSY_BYTES
     }
 
-    /// Whether a copy of `page` is to be fetched. If memory `is_short`, its entries will do while they are few.
-    pub fn wants_a_seed(&self, page: PageId, is_short: bool) -> bool {
+    /// How many bytes wait for a copy of `page`, if one is to be fetched. If memory `is_short`, its entries will do while they are few.
+    pub fn wants_a_seed(&self, page: PageId, is_short: bool) -> Option<usize> {
         let least = if is_short && !self.thinned.contains(&page) { BUSY_BYTES } else { 1 };
-        self.all.get(&page).is_some_and(|it| it.pending.len() >= least)
+        self.all.get(&page).map(|it| it.pending.len()).filter(|&bytes| bytes >= least)
     }
 
     pub fn unseeded(&self) -> impl Iterator<Item = PageId> {
@@ -224,6 +234,17 @@ mod tests {
         warm_spare_copies.absorb(COUNT, entry::changes(&record).next().unwrap(), Lsn(10));
         assert!(!seed(&mut warm_spare_copies, 8));
         assert_eq!(warm_spare_copies.all[&PAGE].version(), Version(9));
+    }
+
+    #[test]
+    fn logs_may_be_absorbed_in_any_order_and_more_than_once() {
+        let mut warm_spare_copies = WarmSpareCopies::default();
+        for version in [7, 8, 4, 5, 7, 1, 2, 3, 4, 6] {
+            absorb(&mut warm_spare_copies, version);
+        }
+        let copy = warm_spare_copies.all[&PAGE].copy.as_ref().unwrap();
+        assert_eq!((copy.version, copy.body[0]), (Version(8), 8));
+        assert_eq!(warm_spare_copies.size().unseeded, 0);
     }
 
     #[test]

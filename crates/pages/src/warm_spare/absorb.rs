@@ -1,4 +1,4 @@
-//! Applying a chunk of the primary's log to the warm spare copies.
+//! Applying a chunk of a log to the warm spare copies.
 //!
 //! The changes are first sorted by partition, which keeps the order of each page's. So a partition is locked once for
 //! many of them, and a busy page's changes come together.
@@ -28,32 +28,39 @@ struct Place {
     record_end: Lsn,
 }
 
+/// A chunk with its changes in the order of their partitions.
+pub(super) struct Sorted {
+    pub records: Records,
+    places: Vec<Place>,
+}
+
 impl WarmSpare {
     pub(super) async fn absorb(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
-        records: &Arc<Records>,
+        chunk: &Arc<Sorted>,
     ) -> Option<()> {
         let workers = self.context.runtime.parallelism().div_ceil(2).min(WORKERS_MAX);
-        let places = Arc::new(self.sort_by_partition(records).await);
+        let places = &chunk.places;
         let first_of = |worker| {
             places.partition_point(|it| it.partition.index() * workers < worker * PARTITION_COUNT)
         };
         let start = |worker| {
-            let (warm_spare, replica, records) = (self.clone(), replica.clone(), records.clone());
-            let (places, own) = (places.clone(), first_of(worker)..first_of(worker + 1));
+            let (warm_spare, replica, chunk) = (self.clone(), replica.clone(), chunk.clone());
+            let own = first_of(worker)..first_of(worker + 1);
             self.context.runtime.spawn_owned(async move {
-                warm_spare.absorb_all(&replica, records.buffer(), &places[own]).await
+                warm_spare.absorb_all(&replica, chunk.records.buffer(), &chunk.places[own]).await
             })
         };
-        self.context.counters.followed_bytes.add(records.buffer().len());
+        self.context.counters.followed_bytes.add(chunk.records.buffer().len());
         join_all((0..workers).map(start)).await.into_iter().all(|it| it.is_ok()).then_some(())
     }
 
-    /// A counting sort.
-    async fn sort_by_partition(&self, records: &Records) -> Vec<Place> {
+    /// A counting sort. A predecessor's records count as ending before all of the primary's.
+    pub(super) async fn sort(&self, records: Records, is_primarys: bool) -> Arc<Sorted> {
         let (mut places, mut starts) = (Vec::new(), vec![0; PARTITION_COUNT]);
         for (count, (record_end, record)) in records.iter().enumerate() {
+            let record_end = if is_primarys { record_end } else { Lsn::default() };
             for Change { page, encoded, .. } in entry::changes(record) {
                 let offset = encoded.as_ptr().addr() - records.buffer().as_ptr().addr();
                 let (partition, offset) =
@@ -72,7 +79,7 @@ impl WarmSpare {
             sorted[*next] = place;
             *next += 1;
         }
-        sorted
+        Arc::new(Sorted { records, places: sorted })
     }
 
     async fn absorb_all(&self, replica: &Replica, buffer: &[u8], mut places: &[Place]) {

@@ -29,22 +29,27 @@ pub(super) struct Inheritance {
 }
 
 impl Inheritance {
-    /// Nothing, unless the warm spare copies stand for all of the dead log but its end.
+    /// Nothing, unless the warm spare copies stand for the dead log as far as it was followed.
     pub fn of(replica: Arc<Replica>, dead_logs: &[LogSpan], now: Instant) -> Option<Self> {
         let state = replica.state.lock();
         let rest = match dead_logs.iter().find(|log| log.member == replica.primary) {
             Some(&log) => Some(LogSpan { start: log.start.max(state.frozen_at?), ..log }),
             None => None,
         };
-        let is_whole = state.is_ready && !state.has_holes;
+        // The first warm spare is the successor, and needs the memory for its cache.
+        let is_kept = (state.is_ready || state.is_second) && !state.has_holes;
         // Another member may yet list a log that has just been retired, and must not read it again.
         let is_listed = |member: &Member| dead_logs.iter().any(|log| log.member == *member);
-        let mut covered = [&state.predecessors[..], &[replica.primary]].concat();
+        let mut covered = state.predecessors.clone();
+        // A recovery would wait for the rest. A long one is left to the following, which reads that log again.
+        let is_short = state.has_caught_up || state.is_ready || rest.is_none();
+        covered.extend(is_short.then_some(replica.primary));
+        let rest = rest.filter(|_| is_short);
         if covered.len() > RETIRED_LOGS_MAX && !is_listed(&covered[0]) {
             covered.remove(0);
         }
         drop(state);
-        is_whole.then_some(Self { replica, rest, covered, left_at: now })
+        is_kept.then_some(Self { replica, rest, covered, left_at: now })
     }
 
     pub fn has_lapsed(&self, now: Instant) -> bool {
@@ -60,7 +65,7 @@ impl WarmSpare {
         let mut followed_to = heir.followed_to.lock().await;
         for chunk in rest.iter().flat_map(|rest| rest.chunks(self.follow_chunk_bytes())) {
             let Ok(records) = self.redo.read(chunk).await else { return };
-            if self.absorb(&replica, &Arc::new(records)).await.is_none() {
+            if self.absorb(&replica, &self.sort(records, true).await).await.is_none() {
                 return;
             }
         }
@@ -74,8 +79,9 @@ impl WarmSpare {
                 self.context.runtime.yield_now().await;
             }
         }
+        let is_ready = replica.state.lock().is_ready;
         let mut state = heir.state.lock();
-        (state.predecessors, state.is_ready, *followed_to) = (covered, true, Some(start));
+        (state.predecessors, state.is_ready, *followed_to) = (covered, is_ready, Some(start));
         self.context.runtime.probe("pages: a standby kept its copies for the next primary");
     }
 }

@@ -10,6 +10,10 @@
 //! - When the primary has died, the warm spare copies stand for the part of its log that was followed. Only
 //!   the rest is read, and the warm spare inherits all lost pages instead of their lock masters.
 //!
+//! It begins with the dead logs that no checkpoint has retired yet, since a recovery would have to read those too.
+//! Entries wait for their pages, which come from the disks (`seed`). Entries alone already stand for a log, so a
+//! warm spare that is not yet ready recovers its primary all the same, and reads the pages that it lacks.
+//!
 //! If the pages do not fit, only the busy ones get a copy. Of the others it keeps just the entries, which are far smaller, and reads
 //! each from the disks when it is first needed. So its memory follows the length of the log, and not the size of the tables.
 //!
@@ -23,6 +27,7 @@
 mod absorb;
 mod follow;
 mod inheritance;
+mod seed;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,6 +41,7 @@ use parking_lot::{Mutex, MutexGuard};
 use self::inheritance::Inheritance;
 use crate::cache::BufferCache;
 use crate::context::Context;
+use crate::file::DataFile;
 use crate::locks::UnlockedCopies;
 use crate::page::{Apply, PageId, Prefetch};
 use crate::peers::message::{Holding, Post, Selection};
@@ -75,7 +81,17 @@ struct State {
     frozen_at: Option<Lsn>,
     /// Earlier primaries, for whose whole logs the warm spare copies stand as well.
     predecessors: Vec<Member>,
+    /// What is left of the dead logs that are to join those. The last is read first.
+    unread: Vec<LogSpan>,
+    /// Whether little is left of all the logs.
+    has_caught_up: bool,
     is_second: bool,
+}
+
+impl State {
+    fn has_dead_logs(&self) -> bool {
+        !self.predecessors.is_empty() || !self.unread.is_empty()
+    }
 }
 
 /// This member as a warm spare, and as a primary.
@@ -83,11 +99,14 @@ pub(crate) struct WarmSpare {
     context: Context,
     cache: Arc<BufferCache>,
     redo: Redo,
+    file: Arc<DataFile>,
     post: Arc<Post>,
     apply: Apply,
     pub prefetch: OnceLock<Prefetch>,
     replica: Watched<Option<Arc<Replica>>>,
     inheritance: Mutex<Option<Inheritance>>,
+    /// The writers of the dead logs whose lost pages all went to one warm spare, and that warm spare.
+    heirs: Mutex<HashMap<Member, Member>>,
     is_leaving: AtomicBool,
     /// When a warm spare that is ready last asked about this member's log.
     followed_at: Mutex<Option<Instant>>,
@@ -98,19 +117,22 @@ impl WarmSpare {
         context: &Context,
         cache: &Arc<BufferCache>,
         redo: &Redo,
+        file: &Arc<DataFile>,
         post: &Arc<Post>,
         apply: Apply,
     ) -> Arc<Self> {
-        let (replica, inheritance, is_leaving, followed_at) = Default::default();
+        let (replica, inheritance, heirs, is_leaving, followed_at) = Default::default();
         Arc::new(Self {
             context: context.clone(),
             cache: cache.clone(),
             redo: redo.clone(),
+            file: file.clone(),
             post: post.clone(),
             apply,
             prefetch: OnceLock::new(),
             replica,
             inheritance,
+            heirs,
             is_leaving,
             followed_at,
         })
@@ -130,7 +152,7 @@ impl WarmSpare {
             }
             Some(replica) if !view.is_on_duty(replica.primary) => {}
             None if primary.is_none() => {}
-            _ => self.set_replica(primary.map(Replica::new)),
+            _ => self.set_replica(primary.map(|it| Replica::new(it, is_second))),
         }
         false
     }
@@ -141,13 +163,13 @@ impl WarmSpare {
 }
 
 impl Replica {
-    fn new(primary: Member) -> Arc<Self> {
+    fn new(primary: Member, is_second: bool) -> Arc<Self> {
         Arc::new(Self {
             primary,
             partitions: Partition::all().map(|_| Mutex::default()).collect(),
             unseeded: Queue::default(),
             followed_to: tokio::sync::Mutex::new(Some(Lsn::default())),
-            state: Mutex::default(),
+            state: Mutex::new(State { is_second, ..State::default() }),
         })
     }
 
@@ -163,6 +185,23 @@ impl Replica {
                 runtime.yield_now().await;
             }
         }
+    }
+
+    /// Drops the copies that have no entry after `cut`, if there may be any. They may have stood for
+    /// dead logs, so no cover names those any more (invariant 14).
+    fn forget_until(&self, cut: Lsn, runtime: &Runtime) {
+        let mut state = self.state.lock();
+        // A recovery that has been promised the warm spare copies must get them.
+        if state.frozen_at.is_some() || state.forgotten_until == cut && !state.has_dead_logs() {
+            return;
+        }
+        state.forgotten_until = cut;
+        if !runtime.planted(Bug("CoverForgottenLogs")) {
+            (state.predecessors, state.unread) = Default::default();
+        }
+        drop(state);
+        runtime.probe("pages: old standby copies were dropped");
+        Partition::all().for_each(|partition| self.partition(partition).forget_until(cut));
     }
 
     fn frames_taken(&self) -> usize {
@@ -231,16 +270,23 @@ impl WarmSpare {
         self.context.runtime.spawn(async move { drop(last) });
     }
 
+    /// Notes who has inherited the lost pages of the logs that `cover` names.
+    pub fn note_heir(&self, cover: &Cover, heir: Member) {
+        let covered = cover.predecessors.iter().chain([&cover.member]);
+        self.heirs.lock().extend(covered.map(|&dead| (dead, heir)));
+    }
+
     /// Offers to recover all lost pages here, if that saves time and what is left of `logs` fits. Little is
-    /// found in one that `has_an_heir`, a member that has inherited its pages, so that does not count.
+    /// found in one whose pages a living member has inherited, so that does not count.
     pub async fn offer_cover(
         self: &Arc<Self>,
         roster: &Roster,
         logs: &[LogSpan],
-        has_an_heir: impl Fn(Member) -> bool,
     ) -> Option<(Arc<Replica>, Cover)> {
+        let is_listed = |dead: Member| logs.iter().any(|log| log.member == dead);
+        self.heirs.lock().retain(|dead, heir| is_listed(*dead) && roster.contains(*heir));
         // A primary that has joined since this generation began is no business of its recovery.
-        let is_dead = |it: &Arc<Replica>| logs.iter().any(|log| log.member == it.primary);
+        let is_dead = |it: &Arc<Replica>| is_listed(it.primary);
         // The last primary's successor may have died before this member was asked to follow it.
         self.replica.update(|current| {
             if current.is_none() {
@@ -261,15 +307,21 @@ impl WarmSpare {
             is_second: state.is_second,
         };
         let is_whole = !state.has_holes && !is_thinned;
-        let left: u64 = logs
-            .iter()
-            .filter(|log| !has_an_heir(log.member))
-            .map(|&log| cover.rest_of(log).bytes())
-            .sum();
-        let saves_time = state.is_ready && left <= self.context.settings.recovery_bytes;
+        let (is_ready, heirs) = (state.is_ready, self.heirs.lock().clone());
         drop(state);
+        let orphans = logs.iter().filter(|log| !heirs.contains_key(&log.member));
+        let left: u64 = orphans.clone().map(|&log| cover.rest_of(log).bytes()).sum();
+        // What is left comes through this member's link alone, and is indexed here.
+        let has_most = 2 * left < orphans.map(LogSpan::bytes).sum()
+            && !self.context.runtime.planted(Bug("OnlyReadyStandbysRecover"));
+        // Unless the second is ready, the work goes to the first.
+        let is_fit = is_ready || has_most && !cover.is_second;
+        let saves_time = is_fit && left <= self.context.settings.recovery_bytes;
         let is_offered =
             saves_time || self.context.runtime.buggify("pages: an unready standby recovers");
+        if !(is_ready && is_whole && is_offered) {
+            tracing::info!(is_ready, is_whole, is_offered, left, "the primary has died too soon");
+        }
         (is_whole && is_offered).then_some((replica, cover))
     }
 
@@ -277,7 +329,7 @@ impl WarmSpare {
     pub fn pages_to_mark(&self, roster: &Roster) -> Vec<PageId> {
         let is_heir = |it: &Arc<Replica>| {
             let state = it.state.lock();
-            !roster.contains(it.primary) && state.is_ready && !state.is_second
+            !roster.contains(it.primary) && !state.is_second
         };
         let Some(replica) = self.replica().filter(is_heir) else { return Vec::new() };
         let mut sheets = BTreeSet::new();

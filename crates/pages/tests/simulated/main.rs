@@ -1,6 +1,7 @@
 //! The page cache on whole simulated clusters.
 
 mod budget;
+mod bulk_moves;
 mod churn;
 #[path = "../common/mod.rs"]
 mod common;

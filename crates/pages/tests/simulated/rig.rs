@@ -58,6 +58,7 @@ impl Rig {
         let clients = Arc::new(Clients::default());
         let (its_clients, its_workload) = (clients.clone(), workload.clone());
         let open = move |pages: Pages| {
+            pages.set_homes((1..=conclave_pages::NODE_MAX).map(conclave_types::NodeId));
             for _ in 0..3 {
                 pages.runtime().spawn(client(
                     pages.clone(),

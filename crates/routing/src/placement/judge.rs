@@ -194,7 +194,7 @@ impl Judge {
     pub fn close_interval(
         &mut self,
         last: &Routes,
-        (view, quicker): (&View, Option<Member>),
+        (view, quicker, ailing): (&View, Option<Member>, &[Member]),
         runtime: &Runtime,
         settings: &Settings,
     ) -> (Routes, Option<Survey>) {
@@ -246,7 +246,8 @@ impl Judge {
         let survey = self.divider.close_interval(&mut groups, &routes.map, &scene);
         self.planner.close_interval(&mut routes.map, &groups, &scene);
         self.divider.divide_on_a_whim(&mut routes.map, &scene);
-        routes.backings = self.succession.close_interval(&routes, &self.members, view, settings);
+        routes.backings =
+            self.succession.close_interval(&routes, &self.members, (view, ailing), settings);
         self.members
             .values_mut()
             .for_each(|it| it.intervals_ago = it.intervals_ago.saturating_add(1));

@@ -165,6 +165,7 @@ impl Placement {
         });
         database.set_hooks(placement.clone());
         if placement.settings.forwarding {
+            placement.change_routes(|_| ());
             runtime.spawn(placement.clone().exchange(database.clone()));
             runtime.spawn(placement.clone().follow_membership());
             runtime.spawn(placement.clone().announce_cuts());
@@ -190,6 +191,9 @@ impl Placement {
         routes.follow(&view, &self.runtime);
         change(&mut routes);
         routes.follow(&view, &self.runtime);
+        // After a cold start, work is forwarded before any hub has been announced.
+        let guess = view.on_duty().next_back().filter(|_| routes.hub.is_none());
+        self.forest.pages().set_homes(routes.homes().into_iter().chain(guess).map(|it| it.node));
         self.routes.store(Arc::new(routes));
     }
 
@@ -328,6 +332,8 @@ impl Placement {
                 *routes = announced;
             }
         });
+        // At once, or the heir and the warm spare that recovers might differ.
+        self.play_warm_spare(&self.routes());
     }
 
     async fn exchange(self: Arc<Self>, database: Database) {
@@ -476,11 +482,12 @@ impl Placement {
     fn announce(self: &Arc<Self>, own: (Report, Samples), last: &Routes) {
         // The pages in use would leave a busy hub only as fast as its log is written. That is evicted instead.
         let quicker = self.far_quicker_member().filter(|_| !self.membership.is_pivotal());
+        let ailing = self.membership.ailing_members();
         let mut judge = self.judge.lock();
         judge.hear(self.me, own, last);
         let (mut routes, survey) = judge.close_interval(
             last,
-            (&self.membership.view(), quicker),
+            (&self.membership.view(), quicker, &ailing),
             &self.runtime,
             &self.settings,
         );

@@ -4,7 +4,9 @@
 //! which keeps copies of them (see `conclave_pages`). If that is ready when the home dies or drains, the
 //! work stays together and merely goes to another address. A member stands by for one home at most.
 //! A hub that is the only home has a second warm spare, which then moves up, so the next is never without one.
+//! Of the two, one that is ready goes first, and then one that is well.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,8 +27,8 @@ const LEAST_COMMITS_PER_SECOND: f64 = 500.0;
 /// More than this from disk means that the pages in use are not all cached.
 const MOST_PAGES_READ_PER_COMMIT: f64 = 0.1;
 
-/// A new home has enough to do for this many intervals, without lending a warm spare its pages.
-const INTERVALS_OF_SETTLING: u32 = 12;
+/// A new home has enough to do for this many intervals, without a warm spare's reads of the vote disks.
+const INTERVALS_OF_SETTLING: u32 = 4;
 
 /// A warm spare outlasts a lull this many times longer than work that stays at its origins, or is not cached.
 const STRAIN_WEIGHT: u32 = 6;
@@ -56,6 +58,12 @@ impl WarmSpares {
 
     fn add(&mut self, member: Member) {
         *self = Self::of(self.all().chain([WarmSpare { member, is_ready: false }]));
+    }
+
+    /// The members choose the heir, and the warm spares who recovers. This way both choose the first.
+    fn fittest_first(mut self, ailing: &[Member]) -> Self {
+        self.0.sort_by_key(|it| Reverse(it.map(|it| (it.is_ready, !ailing.contains(&it.member)))));
+        self
     }
 
     pub fn first_ready(self, view: &View) -> Option<Member> {
@@ -104,7 +112,7 @@ impl Succession {
         &mut self,
         routes: &Routes,
         members: &BTreeMap<Member, Heard>,
-        view: &View,
+        (view, ailing): (&View, &[Member]),
         settings: &Settings,
     ) -> BTreeMap<Member, Backing> {
         let (homes, interval) = (routes.homes(), settings.placement_interval);
@@ -147,18 +155,19 @@ impl Succession {
             let has_better = view.on_duty().any(|it| are_apart(view, home, it) && !is_taken(it));
             let stays = |it: &WarmSpare| !has_better || are_apart(view, home, it.member);
             let warm_spares =
-                WarmSpares::of(last.warm_spares.on_duty(view).filter(stays).take(most).map(review));
+                WarmSpares::of(last.warm_spares.on_duty(view).filter(stays).take(most).map(review))
+                    .fittest_first(ailing);
             let has_settled = tenure.intervals > INTERVALS_OF_SETTLING || own.is_leaving;
-            // One at a time, as each borrows all the pages in use.
+            // For a home that is leaving, each borrows all the pages in use.
             if has_settled
                 && warm_spares.all().count() < most
-                && warm_spares.all().all(|it| it.is_ready)
+                && (!own.is_leaving || warm_spares.all().all(|it| it.is_ready))
             {
                 wanting.push(home);
             }
             backings.insert(home, Backing { warm_spares, is_busy });
         }
-        wanting.into_iter().for_each(|home| name_warm_spare(home, &mut backings, view));
+        wanting.into_iter().for_each(|home| name_warm_spare(home, &mut backings, view, ailing));
         backings
     }
 }
@@ -191,14 +200,20 @@ fn are_apart(view: &View, one: Member, other: Member) -> bool {
     view.zones.of_node(one.node) != view.zones.of_node(other.node)
 }
 
-/// Those of another zone are named first, and then those that are no homes, which have more to spare.
-fn name_warm_spare(home: Member, backings: &mut BTreeMap<Member, Backing>, view: &View) {
+/// Those of another zone are named first, then those that are no homes, which have more to spare, and then those that are well.
+fn name_warm_spare(
+    home: Member,
+    backings: &mut BTreeMap<Member, Backing>,
+    view: &View,
+    ailing: &[Member],
+) {
     let taken = BTreeSet::from_iter(
         backings.values().flat_map(|it| it.warm_spares.all()).map(|it| it.member),
     );
     let free = view.on_duty().filter(|it| *it != home && !taken.contains(it));
-    let mut named =
-        free.max_by_key(|it| (are_apart(view, home, *it), !backings.contains_key(it), *it));
+    let mut named = free.max_by_key(|it| {
+        (are_apart(view, home, *it), !backings.contains_key(it), !ailing.contains(it), *it)
+    });
     // All the others stand by for each other, so it joins their ring.
     if named.is_none()
         && !taken.contains(&home)

@@ -91,8 +91,17 @@ impl Holder {
         }
     }
 
-    pub fn backlog(&self) -> Vec<PageId> {
-        self.backlog.keys().copied().collect()
+    pub fn backlog(&self) -> Vec<(PageId, usize)> {
+        self.backlog.iter().map(|(&page, redo)| (page, redo.weight())).collect()
+    }
+
+    /// Whether `page` has been used here, if it is owned here.
+    pub fn has_used(&self, locks: &Locks, page: PageId) -> Option<bool> {
+        if self.backlog.contains_key(&page) {
+            return Some(false);
+        }
+        let held = self.slots.get(&page).map(|slot| &slot.held).filter(|it| it.is_owner)?;
+        Some(locks.cache.frames().get(held.frame?).is_referenced())
     }
 
     pub fn adopt_copy(&mut self, locks: &Locks, page: PageId) {

@@ -1,4 +1,4 @@
-//! Keeping a recovery from putting more on its way than the member's link can carry.
+//! Keeping a move of many pages, or a recovery, from putting more on its way than the member's link can carry.
 //!
 //! Whatever else uses the link waits behind that queue: misses, and the probes that show whether the member is cut off.
 //! So no more is in flight than has lately been finished within one round trip and the queue that is allowed. That keeps
@@ -10,9 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_runtime::{Instant, Runtime};
+use futures::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub(super) struct Window {
+/// What a move of many pages may add to the wait of all else on its link.
+const BULK_QUEUE_MAX: Duration = Duration::from_millis(10);
+const BULK_PAGES_MAX: usize = 1024;
+
+pub(crate) struct Window {
     runtime: Runtime,
     sizes: RangeInclusive<usize>,
     /// The size until something has been finished.
@@ -41,6 +46,23 @@ impl Window {
             latency: Duration::from_secs(60),
             finished: VecDeque::from([(runtime.now(), 0)]),
         }
+    }
+
+    /// For a move of many pages, of which so many may be in flight on any link.
+    pub fn for_pages(runtime: &Runtime, least: usize) -> Self {
+        Self::new(runtime, least..=BULK_PAGES_MAX, BULK_QUEUE_MAX)
+    }
+
+    /// Gives each of `batches`, which come with their sizes, as it is admitted.
+    pub fn admit_all<T>(
+        self,
+        batches: impl Iterator<Item = (usize, T)>,
+    ) -> impl Stream<Item = (T, OwnedSemaphorePermit)> {
+        let next = |(mut window, mut batches): (Self, _)| async move {
+            let (count, batch) = Iterator::next(&mut batches)?;
+            Some(((batch, window.admit(count).await), (window, batches)))
+        };
+        stream::unfold((self, batches), next).fuse()
     }
 
     pub fn beginning_with(self, size: usize) -> Self {
