@@ -23,7 +23,7 @@ pub(crate) struct Ledger {
     pub domains: SmallVec<[Domain; 4]>,
     pub request: Option<Request>,
     pub answered: Arc<Notify>,
-    pub has_waited: bool,
+    pub waits: u32,
     /// One of its domains has had a new term, so a master may have been told of its locks a second time.
     pub has_met_roll_call: bool,
     pub blame: Blame,
@@ -81,18 +81,8 @@ pub(crate) fn wait_of(request: u64) -> u64 {
 impl Ledger {
     pub fn new(owner: Owner, answered: Arc<Notify>) -> Self {
         let (held, untold, domains, blame) = Default::default();
-        let (request, has_waited, has_met_roll_call) = Default::default();
-        Self {
-            owner,
-            held,
-            untold,
-            domains,
-            request,
-            answered,
-            has_waited,
-            has_met_roll_call,
-            blame,
-        }
+        let (request, waits, has_met_roll_call) = Default::default();
+        Self { owner, held, untold, domains, request, answered, waits, has_met_roll_call, blame }
     }
 
     pub fn modes_of(&self, lock: &Lock) -> Modes {
@@ -139,7 +129,7 @@ impl Ledger {
         let is_open = |it: &mut Request| it.number == number && it.verdict.is_none();
         let Some(request) = self.request.take_if(is_open) else { return };
         if verdict == Verdict::HandedOn {
-            self.has_waited = true;
+            self.waits = self.waits.saturating_add(1);
         }
         let count = match verdict {
             Verdict::Granted(count) => count,

@@ -187,7 +187,12 @@ impl Locker {
 
     /// Whether it has had to wait for a holder, so that others are probably waiting for it in turn.
     pub fn has_waited(&self) -> bool {
-        self.ledger(&mut self.shared.state.lock_busy()).has_waited
+        self.waits() > 0
+    }
+
+    /// How often it has.
+    pub fn waits(&self) -> u32 {
+        self.ledger(&mut self.shared.state.lock_busy()).waits
     }
 
     /// [`Self::take`], if that ends without a wait or a message's return. Otherwise that goes on from here.

@@ -90,6 +90,7 @@ impl Changer<'_, '_> {
             names.iter().filter(|it| !let_in.contains(it)).copied().map(TableLockTarget::Name),
         );
         if suits_feed && held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read)) {
+            self.executor.locking().catch_up_with_holders_at_commit().await?;
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {

@@ -56,6 +56,22 @@ impl Changer<'_, '_> {
         Ok(())
     }
 
+    /// Whether the statements whose watches begin with the `first` would have found the same rows after the round.
+    pub(crate) async fn do_conditions_stand(&mut self, first: usize, round: &Round) -> Flow<bool> {
+        let watches = std::mem::take(&mut self.executor.work.bulk_transaction().watches);
+        let mut outcome = Ok(true);
+        for watch in watches.iter().skip(first) {
+            if matches!(outcome, Ok(true))
+                && matches!(watch.concern, Concern::Condition(_) | Concern::Partnership(_))
+                && !self.executor.work.is_fresh(watch.table.storage_id())
+            {
+                outcome = self.stands_as_then(watch, round).await;
+            }
+        }
+        self.executor.work.bulk_transaction().watches = watches;
+        outcome
+    }
+
     /// Late rows are treated as their statement would have treated them, whatever has been set since.
     async fn stands_as_then(&mut self, watch: &Watch, round: &Round) -> Flow<bool> {
         let present = self.executor.adopt_circumstances(watch.circumstances.clone());

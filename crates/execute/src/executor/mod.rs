@@ -384,6 +384,9 @@ impl<'a> Executor<'a> {
         self.authorize_all(uses)?;
         if self.catalog().has_table_locks() || self.work.is_bulk_transaction() {
             uses.tables.iter().try_for_each(|table| self.admit_reader(table))?;
+            if self.work.is_bulk_transaction() && !uses.tables.is_empty() {
+                self.locking().follow_row_locks()?;
+            }
         }
         if self.work.request.is_interactive && !self.is_worker() {
             uses.tables.iter().for_each(|table| self.locking().note_reading(table));

@@ -441,7 +441,8 @@ impl Work {
         } = *self.bulk_transaction();
         let newcomers = std::mem::take(&mut self.bulk_transaction().newcomers);
         let feed_order = std::mem::take(&mut self.bulk_transaction().feed_order);
-        let late_locks = self.bulk_transaction().late_locks.for_next_run();
+        let mut late_locks = std::mem::take(&mut self.bulk_transaction().late_locks);
+        late_locks.begin_run();
         *self.bulk_transaction() = BulkTransaction {
             late_locks,
             attempts,

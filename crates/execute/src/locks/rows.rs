@@ -249,17 +249,25 @@ impl Locking<'_, '_> {
         Ok(is_same)
     }
 
-    /// A bulk transaction reads a snapshot, and must not pass off an old row as locked. In a table that it changes, its commit
+    /// A bulk transaction reads a snapshot, and must not pass off an old row as locked. For a row that it changes, its commit
     /// sees to that.
     pub(super) async fn require_latest_rows(&mut self) -> Flow<()> {
-        let targets = self.executor.work.bulk_transaction().targets.clone();
-        let key_shared = &self.executor.work.attempt.effects.key_shared;
-        let is_compared = |it: &&Note| {
-            it.lock.kind == LockKind::Row
-                && (it.mode != LockMode::FOR_KEY_SHARE || key_shared.contains(&it.lock.tree))
-                && !targets.contains(&it.lock.tree)
+        let work = &*self.executor.work;
+        let bulk_transaction = work.bulk_transaction.as_ref().expect("it is a draft");
+        let is_compared = |Note { lock, mode, .. }: &&Note| {
+            let tree = lock.tree;
+            let is_only_asked = || {
+                bulk_transaction.late_locks.has_asked_for_rows_of(tree)
+                    && !self.executor.has_kept_readers_out_of(tree)
+                    && !work.transaction.has_written(tree, &lock.key)
+                    && !work.transaction.has_ingested_runs()
+            };
+            lock.kind == LockKind::Row
+                && (*mode != LockMode::FOR_KEY_SHARE
+                    || work.attempt.effects.key_shared.contains(&tree))
+                && (!bulk_transaction.targets.contains(&tree) || is_only_asked())
         };
-        let pending = self.executor.work.transaction.notes().pending().filter(is_compared);
+        let pending = work.transaction.notes().pending().filter(is_compared);
         for wave in Vec::from_iter(pending.map(|it| it.lock.clone())).chunks(WAVE) {
             for same in wave.chunk_by(|a, b| a.tree == b.tree) {
                 let keys = Vec::from_iter(same.iter().map(|it| &it.key[..]));

@@ -116,8 +116,9 @@ impl Locking<'_, '_> {
             || (commits && work.is_bulk_transaction_with_changes());
         if stays_open || !is_checked {
             self.make_locks_real().await?;
+            self.catch_up_with_holders_of_rows(false).await?;
         }
-        if stays_open || commits { self.catch_up_with_holders_of_rows(false).await } else { Ok(()) }
+        Ok(())
     }
 
     /// For a commit that others' locks may be in the way of. Passes keep those out until it is done.

@@ -304,6 +304,7 @@ fn only_roll_back(steps: &[Step]) -> bool {
 
 async fn prepare_bulk_transaction(executor: &mut Executor<'_>) -> Flow<()> {
     executor.holding().keep_other_bulk_transactions_out().await?;
+    executor.locking().take_rows_of_lost_runs().await?;
     executor.holding().exclude_readers_again().await?;
     executor.holding().prepare_for_newcomers().await?;
     executor.holding().hold_feed_for_run().await

@@ -13,8 +13,8 @@ pub(crate) struct Footprint {
     trees: BTreeMap<TreeId, Reads>,
     /// Those that have gained a range since that was last asked.
     pub(super) recent: BTreeSet<TreeId>,
-    /// The same for another asker, once that has begun.
-    pub(super) further: Option<BTreeSet<TreeId>>,
+    /// The ranges that have been added since some point, once those are listed.
+    pub(super) further: Option<BTreeMap<TreeId, Reads>>,
     stops_early: bool,
     pub is_stale: bool,
     /// Empty, but for a planted bug.
@@ -36,19 +36,19 @@ impl Footprint {
     /// Returns false if there is no use in going on, as the range `has_changed` since the snapshot.
     pub(super) fn add(&mut self, tree: TreeId, range: &KeyRange, has_changed: bool) -> bool {
         self.trees.entry(tree).or_default().add(range);
-        self.note_recent(tree);
+        self.note_recent(tree, range);
         self.is_stale |= has_changed && self.stops_early;
         !self.is_stale
     }
 
     pub(super) fn add_whole(&mut self, tree: TreeId) {
         self.trees.entry(tree).or_default().ranges = vec![KeyRange::all()];
-        self.note_recent(tree);
+        self.note_recent(tree, &KeyRange::all());
     }
 
-    fn note_recent(&mut self, tree: TreeId) {
+    fn note_recent(&mut self, tree: TreeId, range: &KeyRange) {
         self.recent.insert(tree);
-        self.further.iter_mut().for_each(|it| _ = it.insert(tree));
+        self.further.iter_mut().for_each(|it| it.entry(tree).or_default().add(range));
     }
 
     pub(super) fn rely_on_rows_of(&mut self, tree: TreeId) {
@@ -88,7 +88,7 @@ impl Reads {
     }
 
     /// Leaves the ranges ascending and apart.
-    fn sort(&mut self) {
+    pub fn sort(&mut self) {
         self.ranges.sort_by(|one, other| one.low.cmp(&other.low));
         self.ranges.dedup_by(|later, earlier| {
             let touches = later.low <= earlier.high;

@@ -195,15 +195,18 @@ impl Transaction {
         self.attempt.bulk_transaction.as_deref().map(lately).unwrap_or_default()
     }
 
-    /// Begins the list for [`Self::take_further_reads`], unless it has been begun.
+    /// Begins the list for [`Self::do_further_reads_stand`], unless it has been begun.
     pub fn list_further_reads(&mut self) {
         self.bulk_transaction().footprint.lock().further.get_or_insert_default();
     }
 
-    /// The trees of which it has kept a read since their list was begun or last taken.
-    pub fn take_further_reads(&mut self) -> BTreeSet<TreeId> {
-        let mut footprint = self.bulk_transaction().footprint.lock();
-        footprint.further.as_mut().map(std::mem::take).unwrap_or_default()
+    pub fn has_further_reads(&self) -> bool {
+        self.bulk_transaction().footprint.lock().further.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Empties that list.
+    pub fn forget_further_reads(&mut self) {
+        self.bulk_transaction().footprint.lock().further.iter_mut().for_each(BTreeMap::clear);
     }
 
     /// From now on reads of these trees, and only of these, are not kept: the caller watches them.

@@ -12,6 +12,7 @@ use conclave_types::{KeyBuffer, KeyRange};
 use futures::future::try_join_all;
 
 use super::Applied;
+use super::footprint::Reads;
 use crate::scan::{end_of_batch, rows_in_batch};
 use crate::snapshot::Snapshot;
 use crate::{Database, Error, RESERVED, Result, RowAge, Rows, Transaction};
@@ -158,13 +159,16 @@ impl Transaction {
         self.check_footprint(&round).await
     }
 
-    /// The same, for what it has read of these trees.
-    pub async fn require_current_reads_of(&mut self, trees: &BTreeSet<TreeId>) -> Result<()> {
-        if trees.is_empty() {
-            return Ok(());
+    /// Whether the round has left alone all that is on the list of its further reads, which this empties.
+    pub async fn do_further_reads_stand(&mut self, round: &Round) -> Result<bool> {
+        let further = self.bulk_transaction().footprint.lock().further.as_mut().map(std::mem::take);
+        for (tree, mut reads) in further.unwrap_or_default() {
+            reads.sort();
+            if !self.is_private(tree) && !self.stand(round, tree, &reads, &[]).await? {
+                return Ok(false);
+            }
         }
-        let round = self.open_round().await?;
-        self.check_trees(&round, trees.iter().copied().collect()).await
+        Ok(true)
     }
 
     /// The same check, for the time from an `earlier` snapshot until the bulk transaction's.
@@ -215,12 +219,7 @@ impl Transaction {
         trees.extend(self.bulk_transaction().ingested_runs.iter().map(|it| it.tree));
         trees.sort_unstable();
         trees.dedup();
-        self.check_trees(round, trees).await
-    }
-
-    async fn check_trees(&mut self, round: &Round, mut trees: Vec<TreeId>) -> Result<()> {
-        trees
-            .retain(|&tree| !self.attempt.proposal.attached.iter().any(|fresh| fresh.id() == tree));
+        trees.retain(|&tree| !self.is_private(tree));
         trees.iter().try_for_each(|&tree| self.require_coverage(&round.from, tree))?;
         for wave in trees.chunks(LOOK_UPS_AT_ONCE) {
             let checks = Vec::from_iter(wave.iter().map(|&tree| self.reads_stand(round, tree)));
@@ -238,6 +237,16 @@ impl Transaction {
         // An entry that has come into the delta since the flush would hide the ingested run's, whatever it holds.
         let is_claim = |it: &&Applied| it.tree == tree && (it.claims_keys || !it.is_undone);
         let claims = Vec::from_iter(self.bulk_transaction().ingested_runs.iter().filter(is_claim));
+        self.stand(round, tree, &reads, &claims).await
+    }
+
+    async fn stand(
+        &self,
+        round: &Round,
+        tree: TreeId,
+        reads: &Reads,
+        claims: &[&Applied],
+    ) -> Result<bool> {
         // The rows keep their ages, since one that is replaced by an older one does not last as long.
         let (mut changes, is_aged) = (round.changes(tree, None), self.horizons.of(tree).is_some());
         let age_of = |stored: &[u8]| RowAge::split(stored).filter(|_| is_aged).map(|it| it.1);
@@ -255,7 +264,7 @@ impl Transaction {
             if keys.iter().any(|key| reads.contains(key)) {
                 return Ok(false);
             }
-            for claim in &claims {
+            for claim in claims {
                 if claim.ingested_run.has_any(&self.database, &keys).await?
                     && !self.database.0.runtime.planted(Bug("PatchIgnoresLateKeys"))
                 {
