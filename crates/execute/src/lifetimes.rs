@@ -39,8 +39,8 @@ pub struct Request {
     pub ends_with_statement: bool,
     /// An attempt has had to take locks or passes before a draw, and so before it knew all that it would need.
     pub locks_for_draws: bool,
-    /// It has then lost in a deadlock, and has entered the serial queue of the tree that it writes.
-    pub has_queued_after_deadlock: bool,
+    /// It has many statements, or an attempt has drawn under many locks.
+    pub is_wide: bool,
     pub answered_steps: usize,
     /// When it came, unless it began the transaction.
     pub arrived: Option<i64>,
@@ -69,6 +69,8 @@ pub struct History {
     pub is_replayable: bool,
     /// Tables that a bulk transaction would read, and that its plans do not name.
     pub subjects: Vec<Arc<Table>>,
+    /// The tables in which an attempt has used a key of another's narrow lock. It passes no lock on them any more.
+    pub(crate) needs_locked_rows_of: Vec<TreeId>,
     /// The statements that an answered `ROLLBACK TO` has undone, in order.
     undone: Vec<RangeInclusive<u32>>,
     /// The latest time that any attempt has read from the clock.
@@ -132,6 +134,7 @@ impl Default for History {
             has_queued_to_define: false,
             is_replayable: true,
             subjects: Vec::new(),
+            needs_locked_rows_of: Vec::new(),
             undone: Vec::new(),
             latest_time: i64::MIN,
             given_before_anchor: None,

@@ -27,7 +27,10 @@ pub struct Loader {
     /// The newest committed catalog that any transaction here has seen.
     latest: ArcSwap<Catalog>,
     under_way: Mutex<Option<Outcome>>,
-    polled_at: Mutex<Option<Instant>>,
+    /// When a waiter last looked for itself, and how many changes had been told of by then.
+    polled: Mutex<Option<(Instant, u64)>>,
+    /// Counts the loads that have ended.
+    loads: Watched<u64>,
     /// The last version of which a hub may yet commit a change of table locks, although nobody here waits for that.
     doubted: Mutex<Option<SchemaVersion>>,
 }
@@ -47,14 +50,26 @@ impl Loader {
         *self.doubted.lock() == Some(version)
     }
 
+    /// Ends once a [`Self::poll`] may give a later catalog than one that follows this call.
+    pub(crate) fn news(&self, engine: &Engine) -> impl Future<Output = ()> + use<> {
+        let rise = |count: &Watched<u64>| {
+            let (count, seen) = (count.clone(), count.get());
+            async move { _ = count.wait_until(|&it| it != seen).await }
+        };
+        let (told, loaded) = (rise(engine.database().root_changes()), rise(&self.loads));
+        async {
+            tokio::select! { biased; () = told => {}, () = loaded => {} }
+        }
+    }
+
     /// For those who wait for a change. They may be thousands, so few of them look for themselves.
     pub async fn poll(&self, engine: &Engine) -> Flow<Arc<Catalog>> {
-        let now = engine.runtime().now();
+        let (now, told) = (engine.runtime().now(), engine.database().root_changes().get());
         let is_due = {
-            let mut last = self.polled_at.lock();
-            last.take_if(|last| now >= *last + POLL_INTERVAL);
+            let mut last = self.polled.lock();
+            last.take_if(|last| now >= last.0 + POLL_INTERVAL || told != last.1);
             let is_due = last.is_none();
-            last.get_or_insert(now);
+            last.get_or_insert((now, told));
             is_due
         };
         if is_due { engine.current_catalog().await } else { Ok(self.latest()) }
@@ -122,6 +137,7 @@ impl Loader {
         assert!(new.version >= old.version, "invariant 3: the schema version went back");
         engine.runtime().probe("sql: loaded the catalog");
         self.latest.store(Arc::new(new));
+        self.loads.update(|count| *count += 1);
         Ok(())
     }
 }

@@ -397,6 +397,9 @@ impl Work {
         self.read_version(engine).await?;
         if self.attempt.catalog.has_table_locks() {
             Box::pin(self.move_past_exclusive_locks(engine)).await?;
+            if !self.transaction.is_on_snapshot() {
+                self.keep_off_locked_rows();
+            }
         }
         let notes_absences = self.must_note_absences();
         if let Some(bulk_transaction) = &mut self.bulk_transaction {

@@ -165,7 +165,7 @@ impl Shared {
 }
 
 impl Locker {
-    /// For one that takes only intents, each once: each is released so long after its grant, and nobody is blamed for them.
+    /// For one that takes only intents or turns, each once: each is released so long after its grant, and nobody is blamed for them.
     pub fn expire_after(&self, lifetime: Duration) {
         let expiry = Expiry { lifetime, ends: HashMap::default() };
         self.shared.state.lock_busy().expiries.insert(self.owner.number, expiry);

@@ -57,7 +57,7 @@ impl Locks {
             let held = held.map(|(lock, modes)| (lock, modes.only_real(), true));
             let open = ledger.request.iter().filter(|request| request.verdict.is_none());
             let asked = open.map(|it| (&it.claims[0].lock, it.claims[0].modes, false));
-            for (lock, modes, is_granted) in held.chain(asked) {
+            for (lock, modes, is_granted) in held.chain(asked).filter(|it| !it.0.is_turn()) {
                 let pid = ledger.owner.session.pid;
                 let entry = |mode| Listed { pid, lock: lock.clone(), mode, is_granted };
                 listed.extend(modes.iter().map(entry));

@@ -67,6 +67,11 @@ impl Assumption {
         Self { tree, key: key.into(), fact, agrees_with: Generation::NONE }
     }
 
+    /// Its key, and whether that is taken to be there. Only an import has ranges.
+    pub fn as_point(&self) -> (TreeId, &[u8], bool) {
+        (self.tree, &self.key, !matches!(self.fact, Fact::Absent))
+    }
+
     fn is_range(&self) -> bool {
         matches!(self.fact, Fact::Rows { .. })
     }

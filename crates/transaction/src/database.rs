@@ -48,6 +48,8 @@ pub(crate) struct Shared {
     pub replay_pause: OnceLock<crate::ReplayPause>,
     /// Each large commit shares it.
     pub large_commits: Arc<tokio::sync::RwLock<()>>,
+    /// Counts the changes of the root tree that members have told of.
+    pub root_changes: conclave_runtime::Watched<u64>,
     pub fresh: FreshTrees,
     pub manifests: Manifests,
     pub meters: Meters,
@@ -129,6 +131,7 @@ impl Database {
             lock_check: OnceLock::new(),
             hooks: OnceLock::new(),
             large_commits: Arc::default(),
+            root_changes: Default::default(),
             replay_pause: OnceLock::new(),
             fresh: FreshTrees::default(),
             manifests: Manifests::new(runs),

@@ -22,6 +22,7 @@
 //! | `speculation` | attempts on a hot row read each other's writes, and commit in that order |
 //! | `priorities` | fairness to those that keep losing |
 //! | `lock`, `notes` | the locks that a transaction has only noted, and that its commit checks |
+//! | `locked_keys` | the keys that a bulk transaction will write, and that others keep off |
 //! | `fresh`, `bulk`, `overflow` | making, filling and dropping trees; values larger than a leaf |
 //! | `copy` | what differs in a cluster that is not the primary |
 //! | `stream`, `change_log` | reading commits back from the logs, and what else they tell such a reader |
@@ -83,6 +84,7 @@ mod hooks;
 mod ingested_run;
 mod leaf_writes;
 mod lock;
+mod locked_keys;
 mod lookups;
 mod manifest;
 mod memory;
@@ -128,7 +130,8 @@ pub use growth::{Growth, GrowthMeter};
 pub use hooks::Hooks;
 pub use ingested_run::{FlushRequest, IngestedRun, IngestedRunReader};
 pub use leaf_writes::{LeafWriteMeter, LeafWrites};
-pub use lock::{Lock, LockKind, LockMode, SessionId};
+pub use lock::{Lock, LockKind, LockMode, SessionId, Turn};
+pub use locked_keys::{LockedKeys, UnnamedKeys};
 pub use lookups::{LookupMeter, Lookups};
 pub use manifest::{Coverage, Manifest};
 pub use notes::{Claimant, LockCheck, LockVerdict, Note, Notes, Tenure, Watch};

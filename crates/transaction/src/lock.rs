@@ -22,6 +22,13 @@ pub enum LockKind {
     Definition,
 }
 
+/// What transactions queue for, when only their order is at stake.
+#[derive(Clone, Copy)]
+pub enum Turn {
+    ToLockTable,
+    AtRows,
+}
+
 /// The name of a lock.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lock {
@@ -57,6 +64,16 @@ impl Lock {
 
     pub fn definition(tree: TreeId) -> Self {
         Self { kind: LockKind::Definition, tree, key: KeyBuffer::new() }
+    }
+
+    /// It has the kind of a definition's lock, which has no key, so that the masters of all releases keep it.
+    pub fn turn(tree: TreeId, turn: Turn) -> Self {
+        Self { kind: LockKind::Definition, tree, key: KeyBuffer::from_slice(&[turn as u8]) }
+    }
+
+    /// No session is told of it, and no wait for it lasts in a deadlock.
+    pub fn is_turn(&self) -> bool {
+        self.kind == LockKind::Definition && !self.key.is_empty()
     }
 
     pub fn is_of_row_or_key(&self) -> bool {

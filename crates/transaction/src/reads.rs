@@ -203,6 +203,17 @@ impl ReadSet {
         points.chain(segments.map(|it| (it.tree, it.range.clone(), it.rows.clone()))).collect()
     }
 
+    /// The keys that were looked up, each with whether it was there.
+    pub fn points(&self) -> impl Iterator<Item = (TreeId, &[u8], bool)> {
+        let keys = self.point_rows.iter().map(|it| it.0);
+        self.points.iter().zip(keys).map(|(point, key)| (point.tree, key, point.present))
+    }
+
+    /// Those that were scanned.
+    pub fn ranges(&self) -> impl Iterator<Item = (TreeId, &KeyRange)> {
+        self.segments.iter().map(|it| (it.tree, &it.range))
+    }
+
     pub fn note_compared(&mut self) {
         self.compared = (self.points.len(), self.segments.len());
     }

@@ -13,6 +13,7 @@ use conclave_plan::catalog::{
 };
 use conclave_plan::replication::{Record, SerialPlace};
 use conclave_plan::stop::{Abort, Detour, Flow, RetryCause, Stop, not_serializable};
+use conclave_runtime::Instant;
 use conclave_transaction::{Transaction, TreeId};
 use conclave_types::codec;
 use futures::future::BoxFuture;
@@ -21,6 +22,7 @@ use super::Changer;
 use crate::activity::Stage;
 use crate::executor::Executor;
 use crate::large::bulk_transaction::BulkTransaction;
+use crate::large::extents::Cover;
 use crate::large::newcomers::{altered_names, note_names, remarks};
 use crate::locks::held::TransactionLocks;
 use crate::locks::table_lock::removal_of_all;
@@ -30,6 +32,42 @@ use crate::{Engine, Identity};
 const ROUNDS_MAX: usize = 16;
 /// So many in a row that each took longer than the last show that, and each further one would add to the wait.
 const GROWING_ROUNDS_MAX: usize = 3;
+
+/// Tells when a bulk transaction's rounds have become as short as they will get.
+struct Rounds<'a> {
+    engine: &'a Engine,
+    began: Option<Instant>,
+    count: usize,
+    shortest: Duration,
+    previous: Duration,
+    in_vain: usize,
+    growing: usize,
+}
+
+impl<'a> Rounds<'a> {
+    fn new(engine: &'a Engine) -> Self {
+        let (shortest, previous) = (Duration::MAX, Duration::MAX);
+        Self { engine, began: None, count: 0, shortest, previous, in_vain: 0, growing: 0 }
+    }
+
+    /// Must precede each round.
+    fn go_on(&mut self) -> bool {
+        let (now, last_round) =
+            (self.engine.runtime().now(), self.engine.settings().table_locks.last_round);
+        let Some(took) = self.began.replace(now).map(|began| now - began) else { return true };
+        self.count += 1;
+        tracing::debug!(round = self.count, ?took, "a draft has caught up");
+        self.in_vain += usize::from(took > self.shortest / 8 * 7);
+        self.shortest = self.shortest.min(took);
+        self.growing = if took > self.previous { self.growing + 1 } else { 0 };
+        self.previous = took;
+        // Between machines a round has a cost that no further one would lower.
+        !(took <= last_round
+            || (self.in_vain >= 2 && took <= 4 * last_round)
+            || (self.growing >= GROWING_ROUNDS_MAX && took > 2 * self.shortest)
+            || self.count >= ROUNDS_MAX)
+    }
+}
 
 /// A bulk transaction that has its place in history.
 pub struct Settled {
@@ -71,7 +109,19 @@ impl Changer<'_, '_> {
         );
         read.retain(|tree| !work.bulk_transaction().guarded.contains(tree));
         held.extend(work.bulk_transaction().guarded.iter().copied().map(TableLockTarget::Table));
-        let flush = work.transaction.flush_beneath_ingested_runs();
+        // Under a narrow lock a table changes like one that it only reads.
+        let gaps = match self.executor.holding().cover().await? {
+            Cover::Narrow { tables, gaps } if tables.is_empty() || !needs_reads => {
+                read.extend(tables);
+                Some(gaps)
+            }
+            _ => None,
+        };
+        if needs_reads {
+            let extents = &mut self.executor.work.bulk_transaction().extents;
+            held.iter().filter_map(|it| it.table()).for_each(|it| extents.widen(it));
+        }
+        let flush = self.executor.work.transaction.flush_beneath_ingested_runs();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
         let names = if read.is_empty() { Vec::new() } else { altered_names(&changes) };
@@ -82,6 +132,7 @@ impl Changer<'_, '_> {
         let suits_feed = !holds_feed || self.has_held_feed_since(&base).await?;
         if !is_unmissed
             || !suits_feed
+            || gaps.is_none()
             || !held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read))
         {
             let_in.clear();
@@ -89,8 +140,12 @@ impl Changer<'_, '_> {
         held.extend(
             names.iter().filter(|it| !let_in.contains(it)).copied().map(TableLockTarget::Name),
         );
-        if suits_feed && held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read)) {
+        if suits_feed
+            && let Some(gaps) = gaps
+            && held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read))
+        {
             self.executor.locking().catch_up_with_holders_at_commit().await?;
+            self.require_new_keys(&gaps, &held).await?;
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {
@@ -99,7 +154,9 @@ impl Changer<'_, '_> {
             let outcome = self.catch_up_and_lock(&held, &read, holds_feed).await;
             // Writers need wait for the next run only if they are what has ended this one.
             if outcome.is_err() && !self.executor.work.transaction.is_stale() {
-                self.executor.holding().release_late_table_locks();
+                if !self.executor.work.bulk_transaction().has_had_turn {
+                    self.executor.holding().release_late_table_locks();
+                }
             } else if outcome.as_ref().is_err_and(Stop::is_conflict)
                 && needs_reads
                 && self.executor.work.bulk_transaction().has_lost_often()
@@ -170,34 +227,45 @@ impl Changer<'_, '_> {
             .is_some_and(|it| self.executor.is_mine(it) && it.excludes >= exclusion(only_read))
     }
 
+    /// For one that has locked the `gaps` of these trees, and not its new keys. Others have been free to insert the same.
+    async fn require_new_keys(&mut self, gaps: &[TreeId], held: &[TableLockTarget]) -> Flow<()> {
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        let (mut rounds, mut last) = (Rounds::new(self.executor.engine), None);
+        while rounds.go_on() {
+            last = Some(self.executor.work.transaction.next_round_of_writes(last, gaps).await?);
+            self.executor.check_interrupts()?;
+        }
+        self.executor.work.bulk_transaction().extents.widen_for_commit();
+        // A lock that a backup has weakened must stay so, for the commit to notice.
+        if self
+            .executor
+            .holding()
+            .try_lock_tables(held, Exclusion::BulkTransactions)
+            .await?
+            .is_some()
+        {
+            return Err(Stop::Retry(RetryCause::TableLock));
+        }
+        Ok(self.executor.work.transaction.next_round_of_writes(last, gaps).await.map(drop)?)
+    }
+
     async fn catch_up_and_lock(
         &mut self,
         held: &[TableLockTarget],
         read: &[TreeId],
         holds_feed: bool,
     ) -> Flow<()> {
-        let (runtime, settings) = (self.executor.engine.runtime(), self.executor.engine.settings());
         loop {
             // Its place will be later, so the feed need not wait for the rounds.
             self.executor.work.bulk_transaction().feed_order.release();
-            let (mut shortest, mut in_vain) = (Duration::MAX, 0);
-            let (mut previous, mut growing) = (Duration::MAX, 0);
-            for round in 1..=ROUNDS_MAX {
-                let began = runtime.now();
+            let mut rounds = Rounds::new(self.executor.engine);
+            while rounds.go_on() {
                 self.catch_up().await?;
-                let took = runtime.now() - began;
-                tracing::debug!(round, ?took, "a draft has caught up");
-                in_vain += usize::from(took > shortest / 8 * 7);
-                shortest = shortest.min(took);
-                (growing, previous) = (if took > previous { growing + 1 } else { 0 }, took);
-                // Between machines a round has a cost that no further one would lower.
-                if took <= settings.table_locks.last_round
-                    || (in_vain >= 2 && took <= 4 * settings.table_locks.last_round)
-                    || (growing >= GROWING_ROUNDS_MAX && took > 2 * shortest)
-                {
-                    break;
-                }
             }
+            self.executor.work.bulk_transaction().has_had_turn = false;
+            self.executor.work.bulk_transaction().extents.widen_for_commit();
             if holds_feed {
                 self.executor.holding().hold_feed().await?;
             }
@@ -211,6 +279,16 @@ impl Changer<'_, '_> {
             self.executor.work.bulk_transaction().feed_order.release();
             self.executor.holding().release_late_table_locks();
             self.executor.holding().release_guarded_tables_midway().await?;
+            let targets = &self.executor.work.bulk_transaction().targets;
+            if let TableLockTarget::Table(table) = obstacle.target
+                && targets.contains(&table)
+            {
+                // The holder's commit may well cost it a run. It must not then have to wait again.
+                let excludes = Exclusion::BulkTransactions;
+                self.executor.holding().lock_after(Some(obstacle), &[table], excludes).await?;
+                self.executor.work.bulk_transaction().has_had_turn = true;
+                continue;
+            }
             match self.executor.holding().wait_out(obstacle).await {
                 Err(stop) if !stop.is_conflict() => return Err(stop),
                 _ => {}
@@ -391,7 +469,8 @@ impl Settled {
         catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.
         let going = self.changes.iter().filter_map(|it| it.old.clone());
-        let going = going.chain(own.into_iter().map(Object::TableLock));
+        let going =
+            going.chain(Vec::from_iter(own.into_iter().flat_map(|it| catalog.parts_of(it))));
         let going = going.map(Edit::Remove).chain(announcement);
         for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();

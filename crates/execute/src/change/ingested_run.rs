@@ -102,8 +102,10 @@ impl Changer<'_, '_> {
     ) -> Flow<()> {
         let table = &modify.table;
         self.begin_writing(table).await?;
-        if modify.is_insert() {
-            self.executor.work.note_new_rows_in_bulk_transaction(table);
+        match modify.is_insert() {
+            true => self.executor.work.note_new_rows_in_bulk_transaction(table),
+            // No narrow lock could name the rows that it replaces.
+            false => self.executor.await_access(table).await?,
         }
         self.executor.enter_stage(Stage::Checking);
         for (path, ingested_run) in table.paths().zip(ingested_runs) {

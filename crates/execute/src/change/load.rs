@@ -342,6 +342,7 @@ impl Changer<'_, '_> {
         let is_cheap = match modify.is_insert() {
             // It would keep others waiting for as long as its client takes over a COPY, or keeps another insert open.
             true if self.executor.work.title_to(table) == Title::Inserter => false,
+            true if self.executor.own_keys_in(table.storage_id()).is_some() => false,
             // A new tree would have to wait for them all.
             true => {
                 !self.is_busy(table)
@@ -350,7 +351,11 @@ impl Changer<'_, '_> {
             }
             false => touches_every_row(modify),
         };
-        if may_ingest && !(may_load && is_cheap) {
+        let ingests = may_ingest && !(may_load && is_cheap);
+        if self.executor.work.is_bulk_transaction() && !(may_ingest && modify.is_insert()) {
+            self.executor.await_access(table).await?;
+        }
+        if ingests {
             return self.executor.require_bulk_transaction(&[]).map(|()| true);
         }
         // An insert that can be computed again is better off finding at its commit that nobody has come.
@@ -532,7 +537,7 @@ impl Changer<'_, '_> {
             conclave_plan::stop::unsupported!("COPY FROM in a routine");
         }
         self.executor.refuse_change_if_read_only("COPY FROM", &table.name)?;
-        self.executor.await_access(table).await?;
+        self.executor.await_access_to_rows(table, true).await?;
         let (format, columns) = (copy_format(&copy.options), copy.columns.len() as u16);
         self.executor.work.answers.put(&Response::CopyIn { format, columns })?;
         // In a later run the client has had this already.

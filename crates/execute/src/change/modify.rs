@@ -182,7 +182,7 @@ impl Changer<'_, '_> {
                 (None, modify.shares_table(plan), false);
             return self.apply_one(modify, frame, returned).await;
         }
-        self.executor.await_access(&modify.table).await?;
+        self.executor.await_access_to_rows(&modify.table, modify.is_insert()).await?;
         self.executor
             .locking()
             .note_table_lock(&modify.table, conclave_transaction::LockMode::RowExclusive);

@@ -140,7 +140,7 @@ impl<'a> Changer<'_, 'a> {
     #[inline]
     pub(super) async fn begin_writing(&mut self, table: &Table) -> Flow<()> {
         if !self.executor.has_access_at_once(table)? {
-            Box::pin(self.executor.await_access(table)).await?;
+            Box::pin(self.executor.await_access_to_rows(table, false)).await?;
         }
         self.executor.note_writing(table);
         Ok(())
@@ -178,7 +178,7 @@ impl<'a> Executor<'a> {
         Ok(self.interrupts().run(|| check_row(table, row, &self.work.context))??)
     }
 
-    /// For a table on which there is no hold, in a transaction that is no bulk transaction and changes no schema.
+    /// For a table with no lock but a narrow one, in a transaction that is no bulk transaction and changes no schema.
     #[inline]
     pub(crate) fn begin_writing_unheld(&mut self, table: &Table) {
         self.work.expect_writes();

@@ -210,12 +210,24 @@ impl<'a> Executor<'a> {
     }
 
     pub(crate) async fn sleep(&mut self, span: Duration) -> Flow<()> {
-        let runtime = self.engine.runtime();
+        self.sleep_unless(span, pending()).await
+    }
+
+    /// The same, but it ends with `news`.
+    pub(crate) async fn sleep_unless(
+        &mut self,
+        span: Duration,
+        news: impl Future<Output = ()>,
+    ) -> Flow<()> {
+        let (runtime, mut news) = (self.engine.runtime(), pin!(news));
         let (end, _waiting) =
             (runtime.now() + span, self.identity()?.activity.wait(Blockage::Sleep));
-        while runtime.now() < end {
+        let mut has_news = false;
+        while !has_news && runtime.now() < end {
             let deadline = self.next_look().min(end);
-            interruptible(self.engine, self.identity()?, Some(deadline), pending::<()>()).await;
+            has_news = interruptible(self.engine, self.identity()?, Some(deadline), &mut news)
+                .await
+                .is_some();
             self.pause().await?;
         }
         Ok(())

@@ -241,6 +241,7 @@ impl Executor<'_> {
         self.identity()?;
         self.work.require_sum(self.engine.runtime())?;
         self.locking().require_locks()?;
+        self.holding().require_locks_on_writes().await?;
         self.locking().make_locks_real().await?;
         self.locking().catch_up_with_holders_of_rows(true).await?;
         if self.holding().has_unsettled_absences() {

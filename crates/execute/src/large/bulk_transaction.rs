@@ -2,7 +2,7 @@
 //!
 //! A transaction that writes becomes a bulk transaction when it turns out to read or to change too much. It runs
 //! first with nothing held, and catches up at its commit (`change::commit`). If what it read has
-//! changed by then, it runs again with its tables held from before its snapshot. No load of writers
+//! changed by then, it runs again with what it writes held from before its snapshot (`extents`). No load of writers
 //! can end that run. Only a death or another large change can, and after a few of those it fails, and
 //! lets the writers in.
 
@@ -18,6 +18,7 @@ use conclave_runtime::Bug;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
+use super::extents::Extents;
 use super::feed_order::FeedOrder;
 use super::newcomers::Newcomers;
 use crate::Engine;
@@ -56,6 +57,7 @@ pub struct BulkTransaction {
     pub newcomers: Newcomers,
     pub(crate) feed_order: FeedOrder,
     pub(crate) late_locks: LateLocks,
+    pub(crate) extents: Extents,
     /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
     pub oid_floor: Oid,
     /// How often they have not.
@@ -77,6 +79,8 @@ pub struct BulkTransaction {
     pub unlocked_parents: BTreeSet<TreeId>,
     /// It has met another's table lock before it had done anything.
     has_only_waited: bool,
+    /// It has waited for its turn at its tables, and keeps other bulk transactions out of them until it has committed.
+    pub(crate) has_had_turn: bool,
     pub has_ingested: bool,
     pub has_ingested_a_delete: bool,
     pub changed: BTreeSet<ObjectKey>,
@@ -443,8 +447,11 @@ impl Work {
         let feed_order = std::mem::take(&mut self.bulk_transaction().feed_order);
         let mut late_locks = std::mem::take(&mut self.bulk_transaction().late_locks);
         late_locks.begin_run();
+        let mut extents = std::mem::take(&mut self.bulk_transaction().extents);
+        extents.begin_run();
         *self.bulk_transaction() = BulkTransaction {
             late_locks,
+            extents,
             attempts,
             table_locks_first,
             reads_others,

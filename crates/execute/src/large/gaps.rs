@@ -78,6 +78,6 @@ impl Holding<'_, '_> {
                 |it: TableLock| self.executor.is_mine(it) && it.excludes == Exclusion::Writers;
             trees.retain(|&tree| catalog.table_lock_on(tree).is_some_and(is_lowered));
         }
-        self.lock_before_attempt(&trees, Exclusion::Readers).await
+        self.lock_in_turn(&trees, Exclusion::Readers).await
     }
 }

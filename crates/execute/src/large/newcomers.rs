@@ -153,7 +153,7 @@ impl Holding<'_, '_> {
             self.executor.work.bulk_transaction().newcomers.exclusive_locks.clone();
         if !exclusive_locks.is_empty() {
             self.executor.engine.runtime().probe("sql: a draft barred its new names for a run");
-            self.lock_before_attempt(&exclusive_locks, Exclusion::Readers).await?;
+            self.lock_in_turn(&exclusive_locks, Exclusion::Readers).await?;
         }
         if let Newcomers { is_expected: true, announcement: None, .. } =
             self.executor.work.bulk_transaction().newcomers

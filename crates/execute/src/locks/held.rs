@@ -47,6 +47,7 @@ pub struct TransactionLocks {
     fresh_starts: u8,
     pub(super) intents: Option<Box<Intents>>,
     pub(super) forgoes_intents: bool,
+    pub(super) turn: Option<Box<super::turns::Place>>,
     released: Release,
     pub choices: LockChoices,
     charge: Charge,
@@ -98,6 +99,11 @@ impl TransactionLocks {
 
     pub fn locker(&self) -> Option<&Arc<Locker>> {
         self.locker.as_ref()
+    }
+
+    #[inline]
+    pub fn takes_turns(&self) -> bool {
+        self.turn.is_some()
     }
 
     pub fn make_locker(&mut self, engine: &Engine) -> &Arc<Locker> {
@@ -194,7 +200,7 @@ impl TransactionLocks {
 
     /// For a transaction that has ended. If its commit is in doubt, they go when that is over.
     pub fn release_all(&mut self) {
-        (self.notice, self.intents) = (None, None);
+        (self.notice, self.intents, self.turn) = (None, None, None);
         if let Some(reader) = self.reader.take() {
             self.choices.read.clear();
             self.note_release(reader.set_tables(std::iter::empty()));

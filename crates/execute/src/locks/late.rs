@@ -88,12 +88,6 @@ impl LateLocks {
         }
     }
 
-    /// Has the next runs take this lock first.
-    pub(crate) fn take_first(&mut self, claim: Claim) {
-        self.measures.entry(claim.lock.tree).or_insert(Measure::TakeRows);
-        self.want(claim);
-    }
-
     /// For a run that is lost to its late locks in this tree.
     fn escalate(&mut self, tree: TreeId) {
         let next = match self.measures.get(&tree) {
@@ -200,7 +194,7 @@ impl Locking<'_, '_> {
         }
         let is_open_row = |it: &&Note| {
             (it.lock.kind, it.tenure) == (LockKind::Row, Tenure::Lasting)
-                && !self.executor.has_kept_readers_out_of(it.lock.tree)
+                && !self.executor.has_kept_readers_off(&it.lock)
         };
         let notes = self.executor.work.transaction.notes().all()[first..].iter();
         let notes = Vec::from_iter(notes.filter(is_open_row).cloned());

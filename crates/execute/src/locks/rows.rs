@@ -258,7 +258,7 @@ impl Locking<'_, '_> {
             let tree = lock.tree;
             let is_only_asked = || {
                 bulk_transaction.late_locks.has_asked_for_rows_of(tree)
-                    && !self.executor.has_kept_readers_out_of(tree)
+                    && !self.executor.has_kept_readers_off(lock)
                     && !work.transaction.has_written(tree, &lock.key)
                     && !work.transaction.has_ingested_runs()
             };

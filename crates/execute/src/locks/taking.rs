@@ -115,6 +115,9 @@ impl Locking<'_, '_> {
         let is_checked = !work.transaction.is_on_snapshot()
             || (commits && work.is_bulk_transaction_with_changes());
         if stays_open || !is_checked {
+            if stays_open {
+                self.executor.holding().require_locks_on_writes().await?;
+            }
             self.make_locks_real().await?;
             self.catch_up_with_holders_of_rows(false).await?;
         }
@@ -160,8 +163,9 @@ impl Locking<'_, '_> {
         }
         // A commit of theirs would overtake the draw.
         work.transaction.await_predecessors();
-        let losses_max =
-            if work.transaction.notes().len() > FEW_NOTES { 1 } else { OVERTAKINGS_MAX };
+        let has_many = work.transaction.notes().len() > FEW_NOTES;
+        work.request.is_wide |= has_many;
+        let losses_max = if has_many { 1 } else { OVERTAKINGS_MAX };
         let may_watch = !work.request.is_interactive
             && !work.transaction.is_on_snapshot()
             && work.transaction.times_overtaken() < losses_max;
@@ -172,8 +176,7 @@ impl Locking<'_, '_> {
     }
 
     async fn wait_before_draw(&mut self, may_watch: bool) -> Flow<()> {
-        self.executor.work.request.locks_for_draws =
-            !self.executor.engine.runtime().planted(Bug("DrawingBatchesLeaveTheirQueue"));
+        self.executor.work.request.locks_for_draws = true;
         let (work, engine) = (&*self.executor.work, self.executor.engine);
         if may_watch && engine.locks().is_any_held(work.locks.session(), work.transaction.notes()) {
             self.take_passes().await?;
@@ -210,6 +213,9 @@ impl Locking<'_, '_> {
         let work = &mut *self.executor.work;
         let locker = work.locks.make_locker(self.executor.engine).clone();
         let may_yield = !work.locks.are_told && work.history.is_replayable;
+        if let Some(turn) = self.turn_for(claims).filter(|_| !only_tries) {
+            return Box::pin(self.take_out_of_turn(&locker, claims, turn)).await;
+        }
         let manner = Manner { only_tries, may_yield, jumps_queue: false };
         let claims = &*if only_tries { claims.into() } else { self.after_contested_tables(claims) };
         let has_intents = self.executor.work.locks.intents.is_some();
@@ -220,6 +226,7 @@ impl Locking<'_, '_> {
         }
         if outcome == Err(Refusal::Deadlock) {
             self.note_contested_tables(claims);
+            self.executor.work.locks.turn = None;
         }
         if outcome == Err(Refusal::Deadlock)
             && (self.executor.work.locks.has_yielded || !locker.has_untold())
@@ -285,7 +292,7 @@ impl Locking<'_, '_> {
             while outcome == Err(Refusal::Deadlock) {
                 self.executor.work.locks.yield_untold(false);
                 let pause = poll_pause(runtime.now() - wait.started);
-                self.go_on_waiting(&mut wait, pause).await?;
+                self.go_on_waiting(&mut wait, pause, std::future::pending()).await?;
                 outcome = self.ask(locker, claims, manner).await?;
             }
             // The next run takes them in their order.
@@ -334,12 +341,8 @@ impl Locking<'_, '_> {
         claims: &[Claim],
         manner: Manner,
     ) -> Flow<Result<Taken, Refusal>> {
-        // No page is kept from others meanwhile. If one that has queued after a deadlock also left its queue, all behind
-        // it would begin, and each would hold a few rows that the others need.
-        match self.executor.work.request.has_queued_after_deadlock {
-            true => self.executor.work.transaction.let_go_of_leaves(),
-            false => self.executor.work.transaction.let_go(),
-        }
+        // No page is kept from others meanwhile.
+        self.executor.work.transaction.let_go();
         let _waiting = self.executor.work.transaction.stopwatch().wait(Wait::RowQueue);
         let outcome = if self.executor.origin.is_some() {
             let outcome = Box::pin(self.await_locks(locker, claims, manner)).await;

@@ -56,8 +56,13 @@ impl Locking<'_, '_> {
         }
     }
 
-    /// Sleeps for `pause`, unless the wait must end.
-    pub(crate) async fn go_on_waiting(&mut self, wait: &mut Waiting, pause: Duration) -> Flow<()> {
+    /// Sleeps for `pause` or until there is `news`, unless the wait must end.
+    pub(crate) async fn go_on_waiting(
+        &mut self,
+        wait: &mut Waiting,
+        pause: Duration,
+        news: impl Future<Output = ()>,
+    ) -> Flow<()> {
         if self.executor.engine.runtime().now() >= wait.next_check {
             self.executor.work.locks.release_unnoted(self.executor.work.transaction.notes());
             // The step will run again. Its notes of the tables that it waits for must not hold earlier answers back.
@@ -77,7 +82,7 @@ impl Locking<'_, '_> {
         {
             return Err(Stop::Retry(RetryCause::YieldedLocks));
         }
-        self.executor.sleep(pause).await
+        self.executor.sleep_unless(pause, news).await
     }
 
     pub(super) fn deadlock(&self) -> Stop {

@@ -298,7 +298,7 @@ impl Lowering<'_, '_> {
         {
             let catalog = self.executor.catalog();
             let parent = catalog.table(&key.parent).map_err(|_| Unfit::Instruction)?.clone();
-            require(catalog.table_lock_on(parent.storage_id()).is_none())?;
+            require(!catalog.is_locked_whole(parent.storage_id()))?;
             self.code.lowered.parents.push(parent.clone());
             let reference = Reference {
                 change: change.clone(),

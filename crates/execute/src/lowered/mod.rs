@@ -92,6 +92,7 @@ pub fn form_of(plan: &Plan, executor: &mut Executor) -> Option<Lent> {
 fn is_ordinary(executor: &Executor) -> bool {
     let work = &*executor.work;
     work.history.is_replayable
+        && work.history.needs_locked_rows_of.is_empty()
         && !(work.strategy.is_interpreted() || work.strategy.prefers_loads())
         && !(work.request.is_interactive || work.answers.given().is_some())
         && !(work.is_bulk_transaction()

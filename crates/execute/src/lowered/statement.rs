@@ -126,7 +126,7 @@ impl<'e, 'a> Lowering<'e, 'a> {
         lower: impl FnOnce(&mut Self) -> Lowers<T>,
     ) -> Lowers<T> {
         let catalog = self.executor.catalog();
-        require(uses.tables.iter().all(|it| catalog.table_lock_on(it.storage_id()).is_none()))?;
+        require(uses.tables.iter().all(|it| !catalog.is_locked_whole(it.storage_id())))?;
         require(uses.rights.forbidden.is_none())?;
         if let Principal::Session = self.executor.authority.principal {
             let needs = &mut self.code.lowered.needs;

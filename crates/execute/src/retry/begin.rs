@@ -62,6 +62,7 @@ impl Work {
     ) -> Flow<()> {
         let (was_bulk, was_on_snapshot) =
             (self.is_bulk_transaction(), self.transaction.is_on_snapshot());
+        self.note_use_of_locked_rows(engine);
         if next.strategy.space() > self.strategy.space() {
             self.tape.loads.clear();
         }
@@ -112,6 +113,7 @@ impl Work {
         }
         if self.is_bulk_transaction() {
             // A bulk transaction has no pages to take measures on.
+            Box::pin(self.learn_extents(engine)).await?;
             self.lose_bulk_transaction(engine)?;
             self.replace_attempt(engine);
             self.transaction.rewind();

@@ -218,7 +218,7 @@ impl Table {
 
     pub fn waits(&self) -> Vec<Wait> {
         let mut waits = Vec::new();
-        for lock in &self.contended {
+        for lock in self.contended.iter().filter(|it| !it.is_turn()) {
             let queue = &self.queues[lock];
             for (position, waiter) in queue.waiters.iter().enumerate() {
                 let (session, is_for_turn) = (waiter.owner.session, !queue.is_opposed(waiter));

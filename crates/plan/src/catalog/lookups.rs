@@ -91,7 +91,7 @@ impl Catalog {
             Object::Acl(acl) => self.note_acl(acl.on),
             Object::Routine(routine) => self.note_name(&routine.name),
             Object::Comment(comment) => self.note_comments(comment.oid),
-            Object::TableLock(_) | Object::Announcement(_) => {}
+            Object::TableLock(_) | Object::LockedRows(_) | Object::Announcement(_) => {}
             _ => match object.key() {
                 ObjectKey::Relation(name) => self.note_name(&name),
                 _ => self.note_listing(),
@@ -208,7 +208,7 @@ impl Object {
             Self::Extension(it) => Arc::as_ptr(it).addr(),
             Self::Acl(it) => Arc::as_ptr(it).addr(),
             Self::Type(it) => FxBuildHasher.hash_one(codec::encode(it)) as usize,
-            Self::TableLock(_) | Self::Announcement(_) => return None,
+            Self::TableLock(_) | Self::LockedRows(_) | Self::Announcement(_) => return None,
         })
     }
 }

@@ -59,8 +59,8 @@ pub use store::{
     write_change,
 };
 pub use table::*;
-pub use table_locks::{Announcement, Exclusion, Holder, TableLock, TableLockTarget};
 pub use type_debts::{charge_for_type, has_room_for_types};
+pub use table_locks::{Announcement, Exclusion, Holder, LockedRows, TableLock, TableLockTarget};
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
 pub(crate) use vintage::{added_at, relation_added_at};

@@ -35,6 +35,7 @@ pub enum Object {
     Publication(Arc<super::Publication>),
     Extension(Arc<super::CreatedExtension>),
     Acl(Arc<Acl>),
+    LockedRows(super::LockedRows),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +52,8 @@ pub enum ObjectKey {
     Publication(String),
     Extension(String),
     Acl(Securable),
+    /// By the tree of their table's rows.
+    LockedRows(conclave_transaction::TreeId),
 }
 
 /// Names an object or a part of one for ever, as in PostgreSQL. Each is a multiple of
@@ -92,7 +95,7 @@ pub struct Comment {
 impl ObjectKey {
     /// Whether its object lasts only as long as some transaction, and so is no part of the schema.
     pub(super) fn is_transient(&self) -> bool {
-        matches!(self, Self::TableLock(_) | Self::Announcement(_))
+        matches!(self, Self::TableLock(_) | Self::Announcement(_) | Self::LockedRows(_))
     }
 }
 
@@ -105,6 +108,7 @@ impl Object {
             Self::Routine(routine) => ObjectKey::Routine(routine.id),
             Self::Role(role) => ObjectKey::Role(role.name.clone()),
             Self::TableLock(table_lock) => ObjectKey::TableLock(table_lock.target),
+            Self::LockedRows(it) => ObjectKey::LockedRows(it.table),
             Self::Announcement(it) => ObjectKey::Announcement(it.holder.token),
             Self::Type(base) => ObjectKey::Relation(base.internal_name().to_owned()),
             Self::Domain(domain) => ObjectKey::Relation(domain.name.clone()),
@@ -132,6 +136,7 @@ impl Object {
             Self::Publication(it) => &it.name,
             Self::Extension(it) => &it.name,
             Self::TableLock(_)
+            | Self::LockedRows(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Defaults(_)
@@ -305,6 +310,7 @@ impl Object {
             Self::Acl(acl) => acl.oid,
             Self::Type(base) => base.oid() - 1,
             Self::TableLock(_)
+            | Self::LockedRows(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -319,6 +325,7 @@ impl Object {
             Self::Table(table) => Table::clone(table).oids_mut().map(|oid| *oid).collect(),
             Self::Domain(it) => it.checks.iter().map(|check| check.oid).chain([it.oid]).collect(),
             Self::TableLock(_)
+            | Self::LockedRows(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -344,6 +351,7 @@ impl Object {
             Self::Acl(acl) => &mut Arc::make_mut(acl).oid,
             Self::Type(_)
             | Self::TableLock(_)
+            | Self::LockedRows(_)
             | Self::Announcement(_)
             | Self::Comment(_)
             | Self::Database(_)
@@ -361,6 +369,7 @@ impl Object {
             Self::Routine(routine) => format!("{} {}", routine.kind(), routine.name),
             Self::Role(role) => format!("role {}", role.name),
             Self::TableLock(table_lock) => format!("hold of instance {}", table_lock.holder.member),
+            Self::LockedRows(it) => format!("locked rows of instance {}", it.holder.member),
             Self::Announcement(it) => format!("announcement of instance {}", it.holder.member),
             Self::Type(base) => format!("type {base}"),
             Self::Domain(domain) => format!("type {}", domain.name),

@@ -555,6 +555,18 @@ mod tests {
     }
 
     #[test]
+    fn locked_rows_have_their_stored_bytes() {
+        let holder = Holder { member: codec::decode(&[1, 2]).unwrap(), token: 9, is_role: true };
+        let (table, key) = (TreeId::ROOT, b"k"[..].into());
+        let keys =
+            conclave_transaction::LockedKeys { named: [(table, key)].into(), gaps: [table].into() };
+        let rows =
+            Object::LockedRows(crate::catalog::LockedRows { table, holder, keys: keys.into() });
+        assert_eq!(object_key(&rows.key()), [4, 11, 3, 0]);
+        assert_eq!(codec::encode(&rows), [16, 3, 0, 1, 2, 9, 1, 1, 3, 0, 1, b'k', 1, 3, 0]);
+    }
+
+    #[test]
     fn fuzz_objects() {
         let (name, over) = ("amount".to_owned(), Type::Numeric.into());
         let mut domain =

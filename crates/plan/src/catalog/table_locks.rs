@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use conclave_transaction::TreeId;
+use conclave_transaction::{LockedKeys, TreeId};
 use conclave_types::Member;
 use serde::{Deserialize, Serialize};
 
-use super::{ABSENCES_MAX, Absence, Catalog};
+use super::{ABSENCES_MAX, Absence, Catalog, Object, ObjectKey};
 
 /// A transaction or a backup. What it has is void once its instance is no longer a member.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +49,14 @@ pub enum Exclusion {
     Writers,
     /// Its transaction's place in history is before its commit.
     Readers,
+}
+
+/// From level 7 on: makes the holder's lock on the table a narrow one. Whoever keeps off these keys may pass it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockedRows {
+    pub table: TreeId,
+    pub holder: Holder,
+    pub keys: Arc<LockedKeys>,
 }
 
 /// Says that a bulk transaction may create relations as of its snapshot, and wants to hear which names others miss meanwhile.
@@ -118,6 +126,31 @@ impl Catalog {
 
     pub fn table_locks(&self) -> impl Iterator<Item = &TableLock> {
         self.without_topic().table_locks.values()
+    }
+
+    /// Whoever has listed them.
+    pub fn listed_rows(&self, table: TreeId) -> Option<&LockedRows> {
+        match self.without_topic().objects.get(&ObjectKey::LockedRows(table))? {
+            Object::LockedRows(rows) => Some(rows),
+            _ => None,
+        }
+    }
+
+    /// Those of the lock, if it is a narrow one.
+    pub fn rows_of(&self, table_lock: &TableLock) -> Option<&LockedRows> {
+        let TableLockTarget::Table(table) = table_lock.target else { return None };
+        self.listed_rows(table).filter(|it| it.holder == table_lock.holder)
+    }
+
+    /// The lock, and what goes with it.
+    pub fn parts_of(&self, table_lock: TableLock) -> impl Iterator<Item = Object> + use<> {
+        let rows = self.rows_of(&table_lock).cloned().map(Object::LockedRows);
+        rows.into_iter().chain([Object::TableLock(table_lock)])
+    }
+
+    /// Whether the table has a lock that is not a narrow one.
+    pub fn is_locked_whole(&self, table: TreeId) -> bool {
+        self.table_lock_on(table).is_some_and(|it| self.rows_of(&it).is_none())
     }
 
     pub fn feed_holds(&self) -> impl Iterator<Item = TableLock> {

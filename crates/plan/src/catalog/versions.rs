@@ -135,6 +135,7 @@ impl Contents {
                     TableLockTarget::Name(_) => has_newcomers |= new.is_some(),
                     TableLockTarget::Backup | TableLockTarget::Feed(_) => {}
                 },
+                ObjectKey::LockedRows(tree) => _ = held.insert(*tree),
                 ObjectKey::Announcement(_) => {
                     has_newcomers |= new.is_some() && !self.objects.contains_key(&key)
                 }

@@ -59,6 +59,11 @@ impl Script {
         access_set: &AccessSet,
     ) -> Flow<Ended> {
         origin.as_ref().inspect(|origin| self.allow_interruption(origin.identity));
+        if self.work.locks.takes_turns() {
+            let own = origin.as_deref_mut().map(Origin::reborrow);
+            let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
+            Box::pin(executor.locking().await_turn()).await?;
+        }
         self.prepare_attempt(engine, start, access_set).await?;
         let own = origin.as_deref_mut().map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
@@ -305,6 +310,7 @@ fn only_roll_back(steps: &[Step]) -> bool {
 async fn prepare_bulk_transaction(executor: &mut Executor<'_>) -> Flow<()> {
     executor.holding().keep_other_bulk_transactions_out().await?;
     executor.locking().take_rows_of_lost_runs().await?;
+    executor.holding().lock_written_rows().await?;
     executor.holding().exclude_readers_again().await?;
     executor.holding().prepare_for_newcomers().await?;
     executor.holding().hold_feed_for_run().await

@@ -17,7 +17,7 @@ use conclave_plan::plan::Body;
 use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop, snapshot_too_old};
 use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl;
-use conclave_transaction::{AccessSet, Error, TreeId};
+use conclave_transaction::{AccessSet, Error};
 use conclave_value::{SqlError, SqlState};
 
 use super::{Ended, Phase, SLOW_ATTEMPT, Script, WIDE_STATEMENTS};
@@ -26,9 +26,6 @@ use crate::step::Step;
 
 /// How long a replay that has been interrupted may wait for a lock, to save its savepoints.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
-
-/// One statement may loop over many rows. That shows only in how often it is lost in a deadlock.
-const LOST_RUNS_OF_WIDE: u32 = 3;
 
 /// Work that is truly too large may take so long that its reads never stand, so a limit is doubted only so often.
 const DOUBTED_LIMITS_MAX: u32 = 4;
@@ -84,6 +81,7 @@ impl Script {
             }
         }
         if self.is_wide() && !self.steps.iter().all(Step::only_reads) {
+            self.work.request.is_wide = true;
             Box::pin(self.work.transaction.follow_into_serial_queue()).await;
         }
         let mut series = Series { origin, access_set: Some(access_set), ..Series::default() };
@@ -203,18 +201,10 @@ impl Script {
                 engine.count_setback(statement, Setback::FailedAttempt(cause));
             }
             let next = self.choose_and_wait(engine, (cause, stop), series).await?;
-            let written = self.work.attempt.written.first().copied();
             match self.begin_attempt(engine, &next, series).await {
                 // The whole transaction may still get through.
                 Err(further) if next.from == Start::NewStatements => {
                     (stop, series.statements) = (further, None);
-                }
-                // Only now, since beginning anew leaves the serial queue.
-                Ok(()) if cause == RetryCause::YieldedLocks && self.would_deadlock_again() => {
-                    if let Some(written) = written {
-                        self.queue_after_deadlock(engine, written, series).await;
-                    }
-                    return Ok(());
                 }
                 outcome => return outcome,
             }
@@ -417,24 +407,6 @@ impl Script {
         interruptible(engine, identity, deadline, entering).await;
     }
 
-    /// It keeps its place while it waits for locks, so only writers of the same tree may be behind it.
-    async fn queue_after_deadlock(
-        &mut self,
-        engine: &Engine,
-        written: TreeId,
-        series: &mut Series<'_, '_>,
-    ) {
-        self.work.request.has_queued_after_deadlock = true;
-        engine.runtime().probe("sql: a wide transaction queued after a deadlock");
-        let deadline = self.deadlines(engine.runtime()).statement;
-        let entering = self.work.transaction.enter_serial_queue_of_long(written);
-        match &series.origin {
-            // The next attempt notices a cancel, or that the time is up.
-            Some(origin) => _ = interruptible(engine, origin.identity, deadline, entering).await,
-            None => entering.await,
-        }
-    }
-
     /// Whether the transaction has many statements, and may wait in a serial queue.
     #[inline]
     fn is_wide(&self) -> bool {
@@ -447,18 +419,9 @@ impl Script {
             && self.steps.iter().filter(|it| !it.is_framing()).count() >= WIDE_STATEMENTS
     }
 
-    /// For one that has just given up all its locks. Wide ones that take theirs as they go do so in no common order.
-    fn would_deadlock_again(&self) -> bool {
-        self.work.request.locks_for_draws
-            && (self.has_many_statements()
-                || self.work.tape.spending.lost_runs() >= LOST_RUNS_OF_WIDE)
-            && self.is_whole()
-            && !self.work.locks.are_told
-    }
-
     /// Whether nobody can be waiting for the transaction.
     fn may_queue(&self) -> bool {
-        self.is_whole() && self.work.locks.locker().is_none()
+        self.is_whole() && self.work.locks.locker().is_none() && !self.work.locks.takes_turns()
     }
 
     fn is_whole(&self) -> bool {

@@ -96,7 +96,7 @@ async fn batches_draw(world: World, is_one_call: bool) {
 fn batches_that_draw_do_not_keep_deadlocking() {
     for is_one_call in [false, true] {
         simulate(0..4, |world| batches_draw(world, is_one_call))
-            .assert_reached(&["sql: a wide transaction queued after a deadlock"]);
+            .assert_reached(&["sql: a wide transaction queued for its turn"]);
     }
 }
 

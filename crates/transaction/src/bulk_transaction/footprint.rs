@@ -72,7 +72,7 @@ impl Footprint {
 }
 
 impl Reads {
-    fn add(&mut self, range: &KeyRange) {
+    pub fn add(&mut self, range: &KeyRange) {
         match self.ranges.last_mut() {
             Some(last) if last.high == range.low => last.high.clone_from(&range.high),
             _ => self.ranges.push(range.clone()),

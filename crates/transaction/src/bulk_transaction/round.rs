@@ -171,7 +171,29 @@ impl Transaction {
         Ok(true)
     }
 
-    /// The same check, for the time from an `earlier` snapshot until the bulk transaction's.
+    /// A round that follows the `last`, or else the snapshot, on which the bulk transaction stays. It is stale, and this a
+    /// `Conflict`, if others have changed a key in these trees that it writes too.
+    pub async fn next_round_of_writes(
+        &mut self,
+        last: Option<Round>,
+        trees: &[TreeId],
+    ) -> Result<Round> {
+        let mut round = self.open_round().await?;
+        round.from = last.map_or(round.from, |it| it.to);
+        for &tree in trees {
+            let mut written = Reads::default();
+            self.written_keys(tree).for_each(|key| written.add(&KeyRange::only(key)));
+            written.sort();
+            if !self.stand(&round, tree, &written, &self.claims_in(tree)).await?
+                && !self.database.0.runtime.planted(Bug("NewKeysGoUnchecked"))
+            {
+                return Err(self.declare_stale());
+            }
+        }
+        Ok(round)
+    }
+
+    /// The check of [`Self::next_round`], for the time from an `earlier` snapshot until the bulk transaction's.
     pub(crate) async fn require_reads_unchanged_since(
         &mut self,
         earlier: Arc<Snapshot>,
@@ -234,10 +256,13 @@ impl Transaction {
 
     async fn reads_stand(&self, round: &Round, tree: TreeId) -> Result<bool> {
         let reads = self.bulk_transaction().footprint.lock().reads_of(tree);
+        self.stand(round, tree, &reads, &self.claims_in(tree)).await
+    }
+
+    fn claims_in(&self, tree: TreeId) -> Vec<&Applied> {
         // An entry that has come into the delta since the flush would hide the ingested run's, whatever it holds.
         let is_claim = |it: &&Applied| it.tree == tree && (it.claims_keys || !it.is_undone);
-        let claims = Vec::from_iter(self.bulk_transaction().ingested_runs.iter().filter(is_claim));
-        self.stand(round, tree, &reads, &claims).await
+        self.bulk_transaction().ingested_runs.iter().filter(is_claim).collect()
     }
 
     async fn stand(

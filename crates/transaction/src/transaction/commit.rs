@@ -199,15 +199,10 @@ impl Transaction {
         });
     }
 
-    /// Keeps nobody off its leaves any longer.
-    pub fn let_go_of_leaves(&mut self) {
+    /// Keeps nobody off its leaves any longer, and leaves the serial queue.
+    pub fn let_go(&mut self) {
         self.claim.release();
         self.priority = None;
-    }
-
-    /// The same, and it leaves the serial queue.
-    pub fn let_go(&mut self) {
-        self.let_go_of_leaves();
         if let Some(place) = self.serial_queue.take() {
             drop(place);
             self.database.0.runtime.add_thread();

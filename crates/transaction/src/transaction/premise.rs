@@ -68,6 +68,6 @@ impl Transaction {
     pub(crate) fn require_premise(&self) -> Result<()> {
         let stands =
             self.premise_stands() || self.database.0.runtime.planted(Bug("PremiseIsJudgedOnce"));
-        if stands { Ok(()) } else { Err(Error::Conflict) }
+        if stands && self.table_of_locked_key().is_none() { Ok(()) } else { Err(Error::Conflict) }
     }
 }

@@ -42,6 +42,12 @@ impl Database {
         let mut claim = self.0.pages.claim(self.0.pages.age_now());
         // Whoever needs them will try again.
         _ = self.0.forest.acquire(&mut claim, &mut wants).await;
+        self.0.root_changes.update(|count| *count += 1);
+    }
+
+    /// It rises when a member has shared a change. Some changes are not shared, so only speed may rest on this.
+    pub fn root_changes(&self) -> &conclave_runtime::Watched<u64> {
+        &self.0.root_changes
     }
 }
 

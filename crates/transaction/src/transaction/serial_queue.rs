@@ -2,7 +2,7 @@
 //!
 //! On hot rows nearly any two of them conflict, so of all that run at once only one can commit. Whoever is in the serial queue
 //! takes a priority at its first conflict, and so gets past small transactions too. It leaves as soon as it has been
-//! validated, or has to wait for a lock. Only one that has entered its tree's queue after a deadlock stays while it waits.
+//! validated, or has to wait for a lock.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -99,7 +99,7 @@ impl Transaction {
         }
     }
 
-    /// The same for a long one, or one that has lost in a deadlock, which has `written` that tree. The wait may be given up.
+    /// The same for a long one, which has `written` that tree. The wait may be given up.
     pub async fn enter_serial_queue_of_long(&mut self, written: TreeId) {
         if self.serial_queue.is_none() {
             self.let_go();

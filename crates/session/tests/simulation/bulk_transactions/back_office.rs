@@ -1,37 +1,13 @@
 //! A day's ordinary work holds up only what it must, and is served in turn.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use conclave_simulator::simulate;
-use futures::future::{join_all, select};
+use futures::future::join_all;
 
 use super::{fill, start};
 use crate::connect;
 use crate::statistics::shown;
-
-#[test]
-#[should_panic(expected = "55P03")]
-fn known_issue_one_quiet_row_and_a_long_query_stop_no_payment() {
-    simulate(0..1, |world| async move {
-        let cluster = start(&world).await;
-        let (mut job, mut payer) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
-        job.run("CREATE TABLE accounts (id int PRIMARY KEY, n int)").await;
-        job.run("CREATE TABLE entries (id int PRIMARY KEY)").await;
-        job.run(&(fill("accounts", "g, 0", 1, 20) + &fill("entries", "-g", 1, 3000))).await;
-        payer.run("SET lock_timeout = 1000").await;
-        // Computing takes no time otherwise.
-        let text = "UPDATE accounts SET n = 1 WHERE id = 20; SELECT count(*) FROM entries; SELECT pg_sleep(3)";
-        let pay = async {
-            for id in 0.. {
-                let entry = format!("INSERT INTO entries VALUES ({id})");
-                payer.run(&format!("UPDATE accounts SET n = n + 1 WHERE id = 5; {entry}")).await;
-                world.sleep(Duration::from_millis(50)).await;
-            }
-        };
-        select(pin!(job.run(text)), pin!(pay)).await;
-    });
-}
 
 #[test]
 #[should_panic(expected = "they made each other run again")]
@@ -50,8 +26,7 @@ fn known_issue_changes_of_different_objects_do_not_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "a newcomer came first")]
-fn known_issue_a_table_lock_goes_to_its_longest_waiter() {
+fn a_table_lock_goes_to_its_longest_waiter() {
     simulate(0..4, |world| async move {
         let cluster = start(&world).await;
         let mut holder = connect(&cluster, 1).await;
@@ -74,8 +49,7 @@ fn known_issue_a_table_lock_goes_to_its_longest_waiter() {
 }
 
 #[test]
-#[should_panic(expected = "yielded_locks")]
-fn known_issue_batches_that_draw_take_turns_without_deadlocks() {
+fn batches_that_draw_take_turns_without_deadlocks() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let mut watcher = connect(&cluster, 1).await;
@@ -95,8 +69,11 @@ fn known_issue_batches_that_draw_take_turns_without_deadlocks() {
             }
         };
         join_all([1, 2].repeat(8).into_iter().map(pay)).await;
-        let causes = shown(&mut watcher, "failed_attempt_causes", "%").await;
-        assert!(!causes.contains("yielded_locks"), "{causes}");
+        assert_eq!(watcher.run("SELECT count(*) FROM entries").await, "1280");
+        assert_eq!(world.probe_count("sql: let go of its locks in a deadlock"), 0);
+        assert_eq!(world.probe_count("sql: waited for a cycle to end"), 0);
+        let queued = world.probe_count("sql: a wide transaction queued for its turn");
+        assert!(queued <= 64, "a batch has lost its place: {queued}");
     });
 }
 

@@ -7,6 +7,7 @@ mod holds;
 mod late_rows;
 mod locked_out_names;
 mod memory;
+mod narrow_locks;
 mod newcomers;
 mod partners;
 mod progress;
