@@ -47,6 +47,7 @@ pub struct TransactionLocks {
     fresh_starts: u8,
     pub(super) intents: Option<Box<Intents>>,
     pub(super) forgoes_intents: bool,
+    pub(super) line: Option<Box<super::line::Place>>,
     pub(super) turn: Option<Box<super::turns::Place>>,
     released: Release,
     pub choices: LockChoices,
@@ -200,7 +201,7 @@ impl TransactionLocks {
 
     /// For a transaction that has ended. If its commit is in doubt, they go when that is over.
     pub fn release_all(&mut self) {
-        (self.notice, self.intents, self.turn) = (None, None, None);
+        (self.notice, self.intents, self.line, self.turn) = Default::default();
         if let Some(reader) = self.reader.take() {
             self.choices.read.clear();
             self.note_release(reader.set_tables(std::iter::empty()));

@@ -140,9 +140,8 @@ fn long_calls_on_one_row_run_one_at_a_time() {
 
 /// Their scan makes them a bulk transaction.
 #[test]
-#[should_panic(expected = "runs were lost")]
-fn known_issue_calls_with_long_scans_on_one_row_run_one_at_a_time() {
-    simulate(0..1, |world| long_calls_take_turns(world, "SELECT sum(n) INTO s FROM entries"));
+fn calls_with_long_scans_on_one_row_run_one_at_a_time() {
+    simulate(0..3, |world| long_calls_take_turns(world, "SELECT sum(n) INTO s FROM entries"));
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn known_issue_changes_of_different_objects_do_not_conflict() {
 }
 
 #[test]
-fn a_table_lock_goes_to_its_longest_waiter() {
+fn the_longest_waiter_learns_of_a_tables_release_as_soon_as_a_newcomer() {
     simulate(0..4, |world| async move {
         let cluster = start(&world).await;
         let mut holder = connect(&cluster, 1).await;
@@ -36,15 +36,17 @@ fn a_table_lock_goes_to_its_longest_waiter() {
         let wait = async |since: i32| {
             let mut uploader = connect(&cluster, 1).await;
             world.sleep(Duration::from_millis(since as u64)).await;
-            uploader.run(&fill("t", "g", since, since + 999)).await;
+            uploader.run(&fill("t", "g", since, since)).await;
             world.elapsed()
         };
         let release = async {
             world.sleep(Duration::from_secs(3)).await;
-            holder.run("COMMIT").await
+            holder.run("COMMIT").await;
+            world.elapsed()
         };
-        let (first, second, _) = tokio::join!(biased; wait(0), wait(2900), release);
-        assert!(first < second, "a newcomer came first");
+        let (first, second, released) = tokio::join!(biased; wait(0), wait(2900), release);
+        let is_prompt = |end| end < released + Duration::from_millis(30);
+        assert!(is_prompt(first) && is_prompt(second), "{first:?}, {second:?} after {released:?}");
     });
 }
 

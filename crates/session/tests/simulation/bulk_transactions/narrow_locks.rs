@@ -17,10 +17,10 @@ const LONG: &str = "SELECT pg_sleep(0.1); SELECT count(*) FROM entries; SELECT p
 
 async fn make_ledger(client: &mut Connection) {
     client.run("CREATE TABLE accounts (id int PRIMARY KEY, n int, at timestamptz); CREATE INDEX ON accounts (at)").await;
-    client.run("CREATE TABLE entries (id serial PRIMARY KEY, amount int)").await;
+    client.run("CREATE TABLE entries (id serial PRIMARY KEY, amount int, pad text)").await;
     client.run("CREATE TABLE tariffs (id int PRIMARY KEY, fee int)").await;
     client.run(&(fill("accounts", "g, 0", 1, 20) + &fill("tariffs", "g, 1", 1, 2))).await;
-    client.run(&fill("entries", "-g, 0", 1, 3000)).await;
+    client.run(&fill("entries", "-g, 0, repeat('x', 500)", 1, 3000)).await;
 }
 
 /// Does the `work` beside payments, of which none may wait for a second.
