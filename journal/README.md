@@ -1257,3 +1257,11 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Open: a role's hold on the feed, and a repair beside an open load](bugs/open-holds-on-the-feed-and-on-a-repair.md)
 - [1460. What a `setval` goes on from](decisions/1460-what-a-setval-goes-on-from.md)
 - [Changed tests of 0.7.0: the import's guard, the statement log and roles](checks/changed-tests-0.7.0-holes.md)
+- [1430. A run takes its row locks first](decisions/1430-a-run-takes-its-row-locks-first.md)
+- [1431. A retry locks keys, and not their table](decisions/1431-a-retry-locks-keys.md)
+- [1432. Waiters take turns at the lock master](decisions/1432-waiters-take-turns.md)
+- [A long query missed a row lock's last holders](bugs/a-long-query-missed-a-locks-last-holders.md)
+- [One quiet row and a long query stopped all payments](bugs/one-row-and-a-long-query-stopped-payments.md)
+- [Waiters were served in no order](bugs/waiters-were-served-in-no-order.md)
+- [A commit waited for the writers of a table whose change was undone](bugs/a-commit-waited-for-an-undone-change.md)
+- [Changed tests of 0.7.0: retries and waiters](checks/changed-tests-0.7.0-retries.md)

@@ -11,7 +11,7 @@
 | A row lock after a copy, and a fee run beside new accounts, got 40001. | The check lists trees and not ranges, and a growing table has late locks in every run. | Open. The fix stays, since a wrong total was worse. |
 | A closing that locks 65 rows of the table that it sums, or one that rolls back, still misses the last holders. 0.6.0 has this too. | The check leaves out a table with many locks, runs only before a commit or an open end, and trusts a table that was to be changed. | Open. The rollback has a test. Two attempts to show the 65 rows in the simulator passed, so only real processes have shown that. |
 
-The last two show that checking afterwards leaves ever narrower bugs. The design to try next: a run takes the row locks that the lost run asked for before it opens its snapshot, as it does with tables.
+The last two show that checking afterwards leaves ever narrower bugs. [They have since been mended](a-long-query-missed-a-locks-last-holders.md) by another design.
 
 The tests of the three undone parts were changed to match: two lost their case with a default, and two cases are now expected to fail. So a `setval` to a value that a default has drawn can set the sequence back over others' draws, as in PostgreSQL and in 0.6.0.
 

@@ -59,6 +59,7 @@ pub struct Mark {
     statement: u32,
     deferred: Deferred,
     noted_locks: usize,
+    waits_at_commit: usize,
     writes: Writes,
     deferral: DeferralMark,
     watches: usize,
@@ -547,6 +548,7 @@ impl Work {
             statement: self.attempt.statement,
             deferred: self.attempt.deferred.clone(),
             noted_locks: self.transaction.notes().len(),
+            waits_at_commit: self.transaction.notes().waits_at_commit(),
             writes: self.attempt.effects.order.writes,
             deferral: self.attempt.effects.deferral.mark(),
             watches: self.watch_count(),
@@ -595,6 +597,7 @@ impl Work {
 
     pub fn roll_back_to(&mut self, mark: &Mark) {
         self.transaction.rollback_to(mark.savepoint);
+        self.transaction.notes_mut().undo_waits_at_commit(mark.waits_at_commit);
         self.note_rollback_in_bulk_transaction(mark.watches);
         let renewed = self.attempt.renewed_catalog.as_ref().filter(|_| !mark.catalog.is_private);
         self.go_by(renewed.unwrap_or(&mark.catalog).clone());

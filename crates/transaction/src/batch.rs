@@ -126,7 +126,7 @@ impl Transaction {
     pub async fn export(&mut self, with_writes: bool, output: &mut Vec<u8>) -> Result<()> {
         let can_leave = self.row_of_batch().is_some() || self.is_portable_root_change();
         assert!(can_leave, "invariant 1: a part of it would be left behind");
-        self.require_premise()?;
+        self.require_premise(with_writes)?;
         self.let_go();
         self.ask_runs().await?;
         let read = Vec::from_iter(self.attempt.proposal.reads.as_assumptions());

@@ -22,7 +22,7 @@ const KEYS_PER_LOOK_UP: usize = 1024;
 pub struct LockedKeys {
     /// Nobody else may read or write these.
     pub named: BTreeSet<(TreeId, KeyBuffer)>,
-    /// In these trees the holder may insert any key. So others may rely on a key's absence only to insert it, and the
+    /// In these trees the holder may insert any key. So others may rely on a key's absence only to commit it, and the
     /// holder must find at its commit that they have inserted none of its own.
     pub gaps: BTreeSet<TreeId>,
 }
@@ -67,16 +67,26 @@ impl Transaction {
         !self.is_on_snapshot() && self.attempt.locked_keys.iter().any(|it| it.0 == table)
     }
 
-    /// One whose locked keys it has used.
-    #[inline]
+    /// The one for whose locked keys the attempt has been refused.
     pub fn table_of_locked_key(&self) -> Option<TreeId> {
-        self.attempt.locked_keys.iter().find(|it| self.has_used(&it.1)).map(|it| it.0)
+        self.attempt.kept_out_of
+    }
+
+    /// Must precede every validation and every answer. It `commits` if its writes are to be applied with that.
+    #[inline]
+    pub(crate) fn require_unlocked_keys(&mut self, commits: bool) -> Result<()> {
+        let used = self.attempt.locked_keys.iter().find(|it| self.has_used(&it.1, commits));
+        let Some(&(table, _)) = used else { return Ok(()) };
+        self.attempt.kept_out_of = Some(table);
+        Err(crate::Error::Conflict)
     }
 
     #[cold]
-    fn has_used(&self, keys: &LockedKeys) -> bool {
+    fn has_used(&self, keys: &LockedKeys, commits: bool) -> bool {
         let proposal = &self.attempt.proposal;
-        let is_inserted = |tree, key| matches!(proposal.writes.get(tree, key, None), Some(Some(_)));
+        // The holder would never learn of an insert that is answered, and then rolled back.
+        let is_inserted =
+            |tree, key| commits && matches!(proposal.writes.get(tree, key, None), Some(Some(_)));
         let is_missed = |tree, key| keys.gaps.contains(&tree) && !is_inserted(tree, key);
         let assumed = proposal.assumptions.iter().map(|it| it.as_point());
         let mut points = proposal.reads.points().chain(assumed);

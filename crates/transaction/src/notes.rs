@@ -58,6 +58,7 @@ pub struct Notes {
     /// These count only from a draw or the commit on.
     deferred: Vec<Note>,
     has_deferred_rows: bool,
+    waits_at_commit: usize,
     /// Those of tables, with their positions. That of a table's definition has no mode.
     tables: SmallVec<[(TreeId, Option<LockMode>, usize); 4]>,
     /// So many of the first have been made real.
@@ -174,6 +175,7 @@ impl Notes {
 
     pub fn defer(&mut self, note: Note) {
         self.has_deferred_rows |= note.lock.kind == LockKind::Row;
+        self.waits_at_commit += usize::from(note.tenure == Tenure::Momentary);
         self.deferred.push(note);
     }
 
@@ -192,6 +194,21 @@ impl Notes {
     fn add_due(&mut self, least: Tenure) {
         let due = Vec::from_iter(self.deferred.extract_if(.., |note| note.tenure >= least));
         due.into_iter().for_each(|note| self.add(note));
+    }
+
+    /// How many of the deferred ones are for the commit to wait for others.
+    #[inline]
+    pub fn waits_at_commit(&self) -> usize {
+        self.waits_at_commit
+    }
+
+    /// Keeps only the first so many of those, since the changes that needed the rest are undone.
+    pub fn undo_waits_at_commit(&mut self, kept: usize) {
+        if kept < self.waits_at_commit {
+            let mut left = 0..kept;
+            self.deferred.retain(|it| it.tenure != Tenure::Momentary || left.next().is_some());
+            self.waits_at_commit = kept;
+        }
     }
 
     /// For a rollback to a savepoint.

@@ -519,8 +519,7 @@ fn known_issue_large_work_that_keeps_running_again_lets_go_of_a_table_that_it_ha
 }
 
 #[test]
-#[should_panic(expected = "55P03")]
-fn known_issue_a_commit_waits_for_no_writer_of_a_table_whose_change_was_undone() {
+fn a_commit_waits_for_no_writer_of_a_table_whose_change_was_undone() {
     simulate(0..1, async |world| {
         let (_cluster, mut client, mut other) = pair(&world).await;
         client.run(&format!("{SCHEMA}; SET lock_timeout = 1000")).await;

@@ -57,7 +57,7 @@ impl Transaction {
         if !self.attempt.unconfirmed {
             self.let_go();
             self.fetches.go_on();
-            return self.require_premise();
+            return self.require_premise(false);
         }
         // A snapshot reads durable copies only, and is checked batch by batch.
         let validated = match self.is_on_snapshot() {
@@ -212,7 +212,7 @@ impl Transaction {
     /// Offers the proposal to the committer, and waits out each obstacle that it meets.
     async fn propose(&mut self, goal: Goal) -> Result<Validated> {
         assert!(!self.is_on_snapshot(), "invariant 1: reads on a snapshot cannot be validated");
-        self.require_premise()?;
+        self.require_premise(goal == Goal::Apply)?;
         if goal == Goal::Check && !self.database.is_primary() {
             Box::pin(self.require_whole_copy()).await?;
         }

@@ -64,10 +64,10 @@ impl Transaction {
         premise.stands(&mut read.chain(assumed).chain(proposal.writes.iter().map(|it| it.tree)))
     }
 
-    /// Must precede every validation and every answer.
-    pub(crate) fn require_premise(&self) -> Result<()> {
+    /// Must precede every validation and every answer. See [`Self::require_unlocked_keys`].
+    pub(crate) fn require_premise(&mut self, commits: bool) -> Result<()> {
         let stands =
             self.premise_stands() || self.database.0.runtime.planted(Bug("PremiseIsJudgedOnce"));
-        if stands && self.table_of_locked_key().is_none() { Ok(()) } else { Err(Error::Conflict) }
+        if stands { self.require_unlocked_keys(commits) } else { Err(Error::Conflict) }
     }
 }

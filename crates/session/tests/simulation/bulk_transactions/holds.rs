@@ -30,6 +30,8 @@ async fn ledger(cluster: &Cluster<Engine>) -> Connection {
 }
 
 const LONG_READ: &str = "PERFORM count(*) FROM wide WHERE pad = '';";
+/// It also looks for the row that the guest inserts, so a lock on that key alone keeps it waiting.
+const PAY_AND_COUNT: &str = "CALL pay(); SELECT count(*) FROM accounts";
 const SLEEP_UNDER_TABLE_LOCKS: &str = "PERFORM pg_sleep(1000) FROM pg_locks
     WHERE pid = pg_backend_pid() AND mode = 'ExclusiveLock';";
 
@@ -148,7 +150,7 @@ fn a_role_that_may_only_insert_cannot_sleep_on_a_table() {
         let pay = async {
             while longest < Duration::from_secs(1) {
                 let began = world.elapsed();
-                world.within(Duration::from_secs(4), payer.run("CALL pay()")).await;
+                world.within(Duration::from_secs(4), payer.run(PAY_AND_COUNT)).await;
                 longest = longest.max(world.elapsed() - began);
                 world.sleep(Duration::from_millis(50)).await;
             }
@@ -195,7 +197,7 @@ fn a_role_that_may_only_insert_and_reads_the_whole_table_cannot_sleep_on_it() {
         let pay = async {
             payer.run("SET lock_timeout = '10s'").await;
             loop {
-                assert!(payer.query("CALL pay()").await.is_ok(), "a payment waited for 10 s");
+                assert!(payer.query(PAY_AND_COUNT).await.is_ok(), "a payment waited for 10 s");
                 world.sleep(Duration::from_millis(10)).await;
             }
         };
