@@ -7,4 +7,5 @@
 | `batches_that_draw_take_turns_without_deadlocks`, once a known issue | It counts deadlocks, of which it allows none, and entries into the queue, in place of the cause `yielded_locks`. | A batch that steps back to wait for its turn has that cause too. |
 | `one_quiet_row_and_a_long_query_stop_no_payment`, once a known issue | It is the first case of `a_few_writes_and_a_long_query_stop_no_payment`. | That has ten more, and interactive payments. |
 | `a_role_that_may_only_insert_cannot_sleep_on_a_table`, and the one that also reads it | The payment also counts the accounts. | The role's lock no longer stopped a payment to another row, so nobody waited, and the role was rightly left asleep. |
+| `a_load_that_has_waited_for_the_commit_of_another_keeps_no_load_out` | Its planted bug `WaitingLoadsKeepOthersOut` is gone. The rest is unchanged. | The bug showed only if a load missed the free moment four times in a row. A waiter is now woken at the release, and 256 seeds did not show it. |
 | `batches_that_draw_do_not_keep_deadlocking` | It must reach the probe of the new queue. | The old queue is gone. |

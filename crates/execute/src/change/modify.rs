@@ -71,6 +71,9 @@ impl Changer<'_, '_> {
         frame: &mut Frame,
         returned: Option<&mut RowStore>,
     ) -> Flow<u64> {
+        if self.executor.work.is_bulk_transaction() && modify.is_insert() {
+            Box::pin(self.executor.await_access_to_rows(&modify.table, true)).await?;
+        }
         self.begin_writing(&modify.table).await?;
         if !matches!(modify.source, Node::Once if self.executor.counting.0.is_none())
             && !Cursor::Fresh.next_inline(&modify.source, self.executor, frame).await?

@@ -14,7 +14,6 @@ use conclave_plan::configuration::Configuration;
 use conclave_plan::memory::size_of_values;
 use conclave_plan::plan::{Builtin, Expression, Operation, Pairing, Slot, Task};
 use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, not_serializable};
-use conclave_runtime::Bug;
 use conclave_transaction::{FreshTree, Purpose, TreeId};
 use conclave_value::Value;
 
@@ -403,9 +402,7 @@ impl Work {
     /// Counts an attempt that is lost, and has the next hold its tables earlier if need be.
     pub(crate) fn lose_bulk_transaction(&mut self, engine: &Engine) -> Flow<()> {
         // Among many loads one is always committing. If that made the next keep the others out, they would go one by one.
-        if std::mem::take(&mut self.bulk_transaction().has_only_waited)
-            && !engine.runtime().planted(Bug("WaitingLoadsKeepOthersOut"))
-        {
+        if std::mem::take(&mut self.bulk_transaction().has_only_waited) {
             engine.runtime().probe("sql: a draft waited for a table before it had begun");
             return Ok(());
         }

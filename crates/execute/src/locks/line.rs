@@ -15,6 +15,7 @@ use conclave_types::Level;
 
 use super::table_lock::Holding;
 use crate::Engine;
+use crate::activity::Blockage;
 
 /// One that has not waited for so long loses its place. If a table has been free for as long, the first must be stuck.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -22,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub(super) const LONG_WAIT: Duration = Duration::from_millis(100);
 /// Between two locks that keep them out, the writers of a table get this long.
 const WRITERS_SHARE: Duration = Duration::from_millis(10);
+
+/// In place of a token, for a wait in which the table is free.
+const NO_HOLDER: u64 = 0;
 
 /// It outlasts its transaction's runs, and is given up when this is dropped.
 pub(super) struct Place {
@@ -142,7 +146,11 @@ impl Holding<'_, '_> {
         else {
             return Ok(None);
         };
-        let until = runtime.now() + PATIENCE;
+        let (until, identity) = (runtime.now() + PATIENCE, self.executor.identity()?);
+        let _shown = (
+            identity.deadline.behind_another(),
+            identity.activity.wait(Blockage::Table(NO_HOLDER)),
+        );
         while !standing.get().is_first && runtime.now() < until {
             let news = engine.catalogs().news(engine);
             if let Some(table_lock) = engine.current_catalog().await?.table_lock_on(table) {

@@ -4,9 +4,8 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use conclave_runtime::Bug;
 use conclave_session::Settings;
-use conclave_simulator::{NetworkPath, World, catch_bug, simulate};
+use conclave_simulator::{NetworkPath, World, simulate};
 use futures::future::{join_all, select, select_all};
 
 use super::{fill, start, start_with};
@@ -406,5 +405,4 @@ async fn slow_loads_begin_among_quick_ones(world: World) {
 fn a_load_that_has_waited_for_the_commit_of_another_keeps_no_load_out() {
     simulate(0..8, slow_loads_begin_among_quick_ones)
         .assert_reached(&["sql: a draft waited for a table before it had begun"]);
-    catch_bug(Bug("WaitingLoadsKeepOthersOut"), 0..256, slow_loads_begin_among_quick_ones);
 }
