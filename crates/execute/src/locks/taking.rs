@@ -365,7 +365,7 @@ impl Locking<'_, '_> {
     fn belongs_on_hub(&self, claims: &[Claim]) -> bool {
         let (work, router) = (&*self.executor.work, self.executor.engine.router());
         let is_hot_elsewhere = |Claim { lock, .. }: &Claim| {
-            lock.is_of_row_or_key()
+            (lock.is_of_row_or_key() || lock.is_turn())
                 && router.is_hot(lock.tree)
                 && router.other_owner(lock.tree, &lock.key).is_some()
         };
