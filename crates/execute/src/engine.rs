@@ -429,14 +429,15 @@ impl Engine {
         }
     }
 
-    /// Waits for what a request has left to another task, but not much past its deadline.
+    /// Waits for what a request has left to another task, but not much past its deadline, its timeout or a cancel.
     pub async fn see_out<T>(
         &self,
-        deadline: &Deadline,
+        identity: &crate::Identity,
         duty: impl Future<Output = T>,
     ) -> Option<T> {
         let end = async {
-            self.0.pulse.verdict(Some((deadline, &Stopwatch::default())), None).await;
+            let request = (&*identity.deadline, &Stopwatch::default());
+            self.0.pulse.verdict(Some(request), Some(&identity.canceller)).await;
             self.runtime().sleep(LAST_DUTY).await;
             self.runtime().probe("sql: answered a request before its last duties were done");
         };

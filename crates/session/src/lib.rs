@@ -578,6 +578,7 @@ impl Session {
         let (mut is_refusal, mut is_released, mut loss) = (false, true, None);
         let (mut ending, mut failed) = match result {
             Ok(ended) => {
+                self.identity.deadline.set_interruptible(false);
                 let released = self.identity.locks.settle(&script.work.attempt.effects.locks);
                 let released = released.and(script.work.locks.take_releases());
                 is_released = self.await_release(engine, released).await;
@@ -621,7 +622,7 @@ impl Session {
         if release.is_done() {
             return true;
         } else if !self.was_blocked {
-            let is_done = Box::pin(engine.see_out(&self.identity.deadline, release.done())).await;
+            let is_done = Box::pin(engine.see_out(&self.identity, release.done())).await;
             self.was_blocked = is_done.is_none();
         }
         !self.was_blocked

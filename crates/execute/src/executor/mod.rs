@@ -335,11 +335,17 @@ impl<'a> Executor<'a> {
         self.work.attempt.is_mode_fixed = true;
         self.enter_stage(Stage::Running);
         self.deadline = self.statement_deadline();
-        self.identity_if_here().inspect(|it| it.deadline.time_out_at(self.deadline));
+        self.publish_deadline();
         (self.depth, self.open_statements, self.is_loading) = (0, 0, false);
         self.in_use = Default::default();
         self.act_for_session()?;
         self.check_interrupts()
+    }
+
+    /// Has the pulse go by the deadline of the last statement that has begun. A commit has none of its own.
+    #[inline]
+    pub fn publish_deadline(&self) {
+        self.identity_if_here().inspect(|it| it.deadline.time_out_at(self.deadline));
     }
 
     /// All runs of a step share its `statement_timeout`, until it has been answered.

@@ -99,6 +99,9 @@ impl Script {
             }
         }
         let commits = || self.block.ending(self.closes) == Ending::Committed;
+        if commits() {
+            executor.publish_deadline();
+        }
         if self.block.has_duties(executor.work)
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
@@ -432,6 +435,7 @@ fn lift_limits(outcome: Flow<()>, executor: &mut Executor<'_>) -> Flow<()> {
 /// Tells the waits of a `COMMIT` from those of the statements before it. Returns `is_guarded`.
 #[inline]
 async fn reach_end(is_guarded: bool, executor: &mut Executor<'_>) -> Flow<bool> {
+    executor.publish_deadline();
     if is_guarded {
         executor.locking().make_locks_real().await?;
     }

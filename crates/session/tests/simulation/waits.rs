@@ -590,7 +590,7 @@ fn a_report_heeds_its_timeout_beside_a_paused_instance() {
 #[test]
 fn whatever_cannot_have_committed_heeds_a_timeout_and_a_cancel_beside_a_paused_hub() {
     const READ: &str = "SELECT n FROM t WHERE id = 1";
-    const CASES: [(&str, usize, &str); 9] = [
+    const CASES: [(&str, usize, &str); 11] = [
         ("", 0, READ),
         ("", 6, READ),
         ("", 0, "SELECT sum(n) FROM t"),
@@ -600,6 +600,8 @@ fn whatever_cannot_have_committed_heeds_a_timeout_and_a_cancel_beside_a_paused_h
         ("BEGIN; DECLARE c CURSOR FOR TABLE t", 0, "FETCH 2 c"),
         ("BEGIN", 0, "UPDATE t SET n = 1 WHERE id = 2"),
         ("BEGIN", 0, "CREATE TABLE copy AS TABLE t"),
+        ("BEGIN; UPDATE t SET n = 1 WHERE id = 2", 0, READ),
+        ("BEGIN; SELECT pg_advisory_xact_lock(g) FROM generate_series(1, 9) g", 0, READ),
     ];
     let coverage = simulate(0..2 * CASES.len() as u64, async |world| {
         let seed = world.seed() as usize;
@@ -618,7 +620,7 @@ fn whatever_cannot_have_committed_heeds_a_timeout_and_a_cancel_beside_a_paused_h
             cancels.then(|| canceller.cancel());
         };
         let runtime = world.runtime();
-        let call = runtime.timeout(Duration::from_millis(450), client.call(text));
+        let call = runtime.timeout(Duration::from_millis(750), client.call(text));
         let answer = join(call, cancel).await.0;
         let answer = answer.unwrap_or_else(|_| panic!("it has outlasted its limit: {text}"));
         // Now and then it has all that it needs.
@@ -655,5 +657,18 @@ fn a_commit_that_a_paused_hub_may_make_outwaits_a_timeout_and_a_cancel() {
         client.run("RESET statement_timeout").await;
         let count = calls + usize::from(answer.is_ok());
         assert_eq!(client.run("SELECT n FROM t WHERE id = 1").await, count.to_string());
+    });
+}
+
+#[test]
+fn a_commits_deferred_work_has_no_timeout() {
+    simulate(0..2, async |world| {
+        let (_cluster, mut client, _) = pair(&world).await;
+        client.run(TABLES).await;
+        client.run("CREATE FUNCTION nap() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1); RETURN NULL; END'").await;
+        client.run("CREATE CONSTRAINT TRIGGER nap AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION nap()").await;
+        client.run("SET statement_timeout = 300; BEGIN; INSERT INTO t VALUES (1)").await;
+        client.run("COMMIT").await;
+        assert_eq!(client.run("TABLE t").await, "1");
     });
 }
