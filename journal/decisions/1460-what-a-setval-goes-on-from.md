@@ -23,9 +23,11 @@ One must fail, and the other need not. So where nothing shows the origin, 40001 
 
 - The transaction's own later draws are not noted at all. At the `setval`, the tape tells how far they have followed the call without a gap, and the guard stands on the first value beyond. That also holds for a load that a later run has kept, which draws nothing.
 - Under an advisory lock the session carries the block's end on in the same way. An `ALTER SEQUENCE` of its own ends it too.
-- The one exception is a call whose text shows its origin: `last_value`, or a sum with it, read in the same statement. `greatest(first + 99, last_value)` is not such a one, which is why "a look in the same statement" was not enough.
+- The exception is a call whose text shows its origin: `last_value`, or a sum with it, read in the same statement. `greatest(first + 99, last_value)` is not such a one, which is why "a look in the same statement" was not enough.
+- A table's `max` shows an origin too. That was missed at first, and an independent test found that a migration under an advisory lock then got 40001 at every try.
+  Such a call is guarded only if a call of `nextval` was its transaction's last draw, as before. Test: `a_migration_sets_a_sequence_by_its_rows_whoever_has_drawn_since_its_call`.
 
 ## What it costs
 
-A look in one statement and a `setval` in the next still get 40001 after a `nextval`, if another has drawn since. A hub tells the origin only its last value, so several rows that a hub inserts under a session's lock count as a gap.
+A look in one statement and a `setval` in the next still get 40001 after a `nextval`, if another has drawn since. So does a number that the client has worked out itself, and under an advisory lock that lasts until it draws again or unlocks. A hub tells the origin only its last value, so several rows that a hub inserts under a session's lock count as a gap.
 A default's draw does no more work than before.

@@ -14,7 +14,7 @@ use conclave_value::Value;
 use super::{Executor, Frame, RowStore};
 use crate::activity::{Pid, Signal};
 use crate::replay::signal::signal;
-use crate::sequence::{Name, Naming, Origin};
+use crate::sequence::{Name, Naming};
 use crate::{activity, query};
 
 /// The sequence that a default draws from. Evaluating its name would count a reference that all threads share.
@@ -165,13 +165,7 @@ impl Executor<'_> {
             Value::Labeled(object) => object.label.as_str(),
             value => value.as_str().unwrap_or_default(),
         };
-        if matches!(
-            builtin,
-            Builtin::NextValue
-                | Builtin::CurrentValue
-                | Builtin::SetValue
-                | Builtin::SetValueFromLook
-        ) {
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue(_)) {
             self.authorize_naming(&self.catalog().resolve(&parse_name(text(0))))?;
         }
         self.work.attempt.effects.waits +=
@@ -199,11 +193,9 @@ impl Executor<'_> {
                 let place = Box::pin(self.drawing().place_of(&sequence)).await?;
                 if place.is_called { Value::Int(place.last) } else { Value::Null }
             }
-            Builtin::SetValue | Builtin::SetValueFromLook => {
+            Builtin::SetValue(origin) => {
                 let last = arguments[1].as_int().unwrap_or(0);
                 let place = Place { last, is_called: arguments.get(2).is_none_or(Value::is_true) };
-                let origin =
-                    if builtin == Builtin::SetValue { Origin::Unknown } else { Origin::Look };
                 Value::Int(Box::pin(self.drawing().set_value(text(0), place, origin)).await?)
             }
             Builtin::CurrentSetting => {

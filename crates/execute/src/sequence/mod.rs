@@ -24,7 +24,7 @@ use conclave_value::Value;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::draw::Supplies;
-pub(crate) use self::set::{Origin, Sightings};
+pub(crate) use self::set::Sightings;
 use crate::executor::Executor;
 
 /// What `currval` and `lastval` answer from.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_plan::catalog::{Sequence, SequenceId};
+use conclave_plan::plan::ValueOrigin;
 use conclave_plan::stop::{Abort, Flow, RetryCause, Stop, fail, not_serializable};
 use conclave_runtime::{Bug, Instant};
 use conclave_sequences::Place;
@@ -34,14 +35,6 @@ const PAUSE_ALLOWANCE: Duration = Duration::from_millis(50);
 /// Of each shared sequence, one run's last call of `nextval`, and its last look if it has not drawn since.
 #[derive(Default)]
 pub(crate) struct Sightings(SmallVec<[Sighting; 1]>);
-
-/// What the text of a `setval` shows of its value.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Origin {
-    Unknown,
-    /// It is `last_value`, or a sum with that.
-    Look,
-}
 
 type Track = (Source, Position);
 
@@ -87,10 +80,11 @@ impl Sightings {
     }
 
     /// Forgets the sequence, and returns what a `setval` in this statement may go on from.
-    fn take(&mut self, id: SequenceId, origin: Origin, statement: u32) -> Option<Sighting> {
+    fn take(&mut self, id: SequenceId, origin: ValueOrigin, statement: u32) -> Option<Sighting> {
         let find =
             |is_draw| self.0.iter().copied().find(|it| it.id == id && it.is_draw() == is_draw);
-        let named = find(false).filter(|it| origin == Origin::Look && it.statement == statement);
+        let named =
+            find(false).filter(|it| origin == ValueOrigin::Look && it.statement == statement);
         let found = named.or(find(true)).or(find(false));
         self.0.retain(|it| it.id != id);
         found
@@ -232,7 +226,7 @@ impl Drawing<'_, '_> {
         &mut self,
         name: &str,
         place: Place,
-        origin: Origin,
+        origin: ValueOrigin,
     ) -> Flow<i64> {
         let Place { last: value, is_called } = place;
         let sequence = self.sequence(name, &[Privilege::Update])?;
@@ -265,13 +259,18 @@ impl Drawing<'_, '_> {
         &mut self,
         sequence: &Arc<Sequence>,
         place: Place,
-        origin: Origin,
+        origin: ValueOrigin,
     ) -> Flow<()> {
         self.lock_what_was_altered(sequence).await?;
         let (source, arguments) =
             (Source::Setting(sequence.id), [place.last, place.is_called.into()]);
         let Work { attempt, tape, .. } = &mut *self.executor.work;
         let sighting = attempt.effects.sightings.take(sequence.id, origin, attempt.statement);
+        // After a load, the greatest key of a table is not the value of a call that came before that.
+        let is_outdated = |it: &Sighting| {
+            it.is_draw() && attempt.drawn.value_of(sequence.id) != Some(it.place.last)
+        };
+        let sighting = sighting.filter(|it| !(origin == ValueOrigin::Rows && is_outdated(it)));
         let sighting = sighting.map(|it| it.extended(&tape.draws));
         if self.executor.work.tape.draws.repeat_exactly(source, &arguments) {
             self.executor
@@ -303,7 +302,8 @@ impl Drawing<'_, '_> {
             }
             (None, None) => None,
         };
-        let has_own_basis = sighting.is_some_and(|it| it.is_draw() || origin == Origin::Look);
+        let has_own_basis = origin == ValueOrigin::Rows
+            || sighting.is_some_and(|it| it.is_draw() || origin == ValueOrigin::Look);
         let is_first = track.1 == Position::default();
         let carried = self.first_unused_by_session(sequence, place)?;
         let carried = carried.filter(|_| is_first && superseded.is_none() && !has_own_basis);

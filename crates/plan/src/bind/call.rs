@@ -17,7 +17,7 @@ use super::scope::Scope;
 use super::{Binder, parts};
 use crate::catalog::{Object, Routine, Seniority, parse_name, spell_fully};
 use crate::plan::{
-    Builtin, Call, Expression, ListSource, LockRequest, Node, Operation, Series, Task,
+    Builtin, Call, Expression, ListSource, LockRequest, Node, Operation, Series, Task, ValueOrigin,
 };
 use crate::protocol::Field;
 use crate::stop::{error, fail, unsupported};
@@ -37,8 +37,8 @@ pub(crate) const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("nextval", &[Text], Int8, Builtin::NextValue),
         ("currval", &[Text], Int8, Builtin::CurrentValue),
         ("lastval", &[], Int8, Builtin::LastValue),
-        ("setval", &[Text, Int8], Int8, Builtin::SetValue),
-        ("setval", &[Text, Int8, Bool], Int8, Builtin::SetValue),
+        ("setval", &[Text, Int8], Int8, SET_VALUE),
+        ("setval", &[Text, Int8, Bool], Int8, SET_VALUE),
         ("current_setting", &[Text], Text, Builtin::CurrentSetting),
         ("current_setting", &[Text, Bool], Text, Builtin::CurrentSetting),
         ("set_config", &[Text, Text, Bool], Text, Builtin::SetSetting),
@@ -47,8 +47,8 @@ pub(crate) const BUILTINS: &[(&str, &[Type], Type, Builtin)] = {
         ("user", &[], Name, Builtin::CurrentUser),
         ("nextval", &[RegClass], Int8, Builtin::NextValue),
         ("currval", &[RegClass], Int8, Builtin::CurrentValue),
-        ("setval", &[RegClass, Int8], Int8, Builtin::SetValue),
-        ("setval", &[RegClass, Int8, Bool], Int8, Builtin::SetValue),
+        ("setval", &[RegClass, Int8], Int8, SET_VALUE),
+        ("setval", &[RegClass, Int8, Bool], Int8, SET_VALUE),
         ("pg_sequence_last_value", &[RegClass], Int8, Builtin::SequencePlace),
         ("pg_blocking_pids", &[Int4], Array(&Int4), Builtin::BlockingPids),
         ("pg_cancel_backend", &[Int4], Bool, Builtin::CancelBackend),
@@ -247,12 +247,7 @@ impl Binder<'_> {
         };
         Ok(Called::Value(match BUILTINS.iter().find(fits) {
             Some(&(_, parameters, result, builtin)) => {
-                let builtin = match self.note_sequence(builtin, &arguments) {
-                    Builtin::SetValue if call.arguments.get(1).is_some_and(goes_on_from_a_look) => {
-                        Builtin::SetValueFromLook
-                    }
-                    other => other,
-                };
+                let builtin = self.note_sequence(builtin, call, &arguments);
                 let arguments = self.convert_all(arguments, parameters)?;
                 self.task(Task::Builtin(builtin), arguments, result)
             }
@@ -407,16 +402,26 @@ impl Binder<'_> {
     }
 
     /// Notes the sequence that the call names, if any, and returns the function to call.
-    fn note_sequence(&mut self, builtin: Builtin, arguments: &[Expression]) -> Builtin {
-        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue)
+    fn note_sequence(
+        &mut self,
+        builtin: Builtin,
+        call: &FunctionCall,
+        arguments: &[Expression],
+    ) -> Builtin {
+        if matches!(builtin, Builtin::NextValue | Builtin::CurrentValue | Builtin::SetValue(_))
             && arguments[0].base() == Type::Unknown
             && let Some(Value::Text(name)) = arguments[0].as_constant()
         {
             self.stored.sequences.push(self.catalog.resolve(&parse_name(name)).into_owned());
             self.trace(|trace| trace.note_conversion(&arguments[0], Type::RegClass));
         }
-        let is_stored = builtin == Builtin::NextValue && self.is_in_view;
-        if is_stored { Builtin::StoredNextValue } else { builtin }
+        match builtin {
+            Builtin::NextValue if self.is_in_view => Builtin::StoredNextValue,
+            Builtin::SetValue(unknown) => {
+                Builtin::SetValue(call.arguments.get(1).and_then(origin_of).unwrap_or(unknown))
+            }
+            other => other,
+        }
     }
 
     fn built_in(
@@ -767,19 +772,30 @@ fn has_function_for_cast(from: Type, to: Type) -> bool {
     }
 }
 
-/// Whether it is a sequence's `last_value`, perhaps with something added.
-fn goes_on_from_a_look(value: &Expr) -> bool {
+const SET_VALUE: Builtin = Builtin::SetValue(ValueOrigin::Unknown);
+
+fn origin_of(value: &Expr) -> Option<ValueOrigin> {
     match &value.kind {
-        ExprKind::Column { name, .. } => name == "last_value",
-        ExprKind::Function(call) => unqualified(&call.name) == "pg_sequence_last_value",
-        ExprKind::Cast(inner, ..) => goes_on_from_a_look(inner),
-        ExprKind::Operator { symbol, left: Some(left), right } => match symbol.as_str() {
-            "+" => goes_on_from_a_look(left) || goes_on_from_a_look(right),
-            "-" => goes_on_from_a_look(left),
-            _ => false,
+        ExprKind::Column { name, .. } if name == "last_value" => Some(ValueOrigin::Look),
+        ExprKind::Function(call) => match unqualified(&call.name) {
+            "pg_sequence_last_value" => Some(ValueOrigin::Look),
+            "max" | "min" => Some(ValueOrigin::Rows),
+            _ => None,
         },
-        ExprKind::Subquery(query) => matches!(&query.body, QueryBody::Select(select)
-            if matches!(&select.items[..], [SelectItem::Expr { expr, .. }] if goes_on_from_a_look(expr))),
-        _ => false,
+        ExprKind::Cast(inner, ..) => origin_of(inner),
+        ExprKind::Coalesce(values) => origin_of(values.first()?),
+        ExprKind::Operator { symbol, left: Some(left), right } => match symbol.as_str() {
+            "+" => origin_of(left).or_else(|| origin_of(right)),
+            "-" => origin_of(left),
+            _ => None,
+        },
+        ExprKind::Subquery(query) => match &query.body {
+            QueryBody::Select(select) => match &select.items[..] {
+                [SelectItem::Expr { expr, .. }] => origin_of(expr),
+                _ => None,
+            },
+            _ => None,
+        },
+        _ => None,
     }
 }

@@ -119,8 +119,7 @@ impl Task {
                     | Sleep
                     | NextValue
                     | StoredNextValue
-                    | SetValue
-                    | SetValueFromLook
+                    | SetValue(_)
                     | Notify
                     | SetSetting
                     | CancelBackend
@@ -131,6 +130,16 @@ impl Task {
             ),
         }
     }
+}
+
+/// What the text of a `setval` shows of its value. It may add something to either.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub enum ValueOrigin {
+    Unknown,
+    /// The sequence's `last_value`.
+    Look,
+    /// The `max` or `min` of some rows.
+    Rows,
 }
 
 /// The functions that depend on more than their arguments, the time zone and `now()`.
@@ -147,9 +156,7 @@ pub enum Builtin {
     LastValue,
     /// The last value that anybody has drawn.
     SequencePlace,
-    SetValue,
-    /// Its value is written as `last_value`, or as a sum with that.
-    SetValueFromLook,
+    SetValue(ValueOrigin),
     CurrentSetting,
     SetSetting,
     CurrentUser,

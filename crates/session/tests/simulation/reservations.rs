@@ -377,3 +377,26 @@ fn a_large_load_with_serial_keys_may_lie_between_a_nextval_and_a_setval() {
         assert_eq!(a.run("SELECT setval('s', max(id) + 10) FROM t; COMMIT").await, "20011");
     });
 }
+
+#[test]
+fn a_migration_sets_a_sequence_by_its_rows_whoever_has_drawn_since_its_call() {
+    simulate(0..1, |world| async move {
+        let (_cluster, mut a, mut b) = pair(&world).await;
+        a.run(SETUP).await;
+        let brackets =
+            [("BEGIN", "COMMIT"), ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)")];
+        for (begin, end) in brackets {
+            for call in [
+                "setval('s', (SELECT max(id) FROM t))",
+                "setval('s', coalesce(max(id), 1), max(id) IS NOT NULL) FROM t",
+                "setval('s', coalesce((SELECT max(id) + 1 FROM t), 1), false)",
+            ] {
+                a.run(&format!("{begin}; INSERT INTO t VALUES (nextval('s'))")).await;
+                b.run(INSERT).await;
+                a.run(INSERT).await;
+                a.run("INSERT INTO t VALUES (currval('s') + 100)").await;
+                a.run(&format!("SELECT {call}; {end}")).await;
+            }
+        }
+    });
+}
