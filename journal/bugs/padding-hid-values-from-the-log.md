@@ -6,7 +6,8 @@
 
 **Cause.** A statement had one bounded line, and a text that was cut could not be searched for passwords by its tokens.
 
-**Fix.** `log_statement` cuts nothing, and goes on in further lines. All strings are hidden only if they also have `ALTER` or `CREATE`.
+**Fix.** `log_statement` cuts nothing, and goes on in further lines. All strings are hidden only if they also have `ALTER`, `CREATE` or `password=`.
+The last was left out at first, and an independent test found a connection string's password in the log. Parameters, which are no longer cut, are now judged by the same rule.
 
 **Test.** `statement_log::no_padding_hides_a_value`. `a_line_has_no_password_and_no_second_line_and_is_bounded` now looks for `part` where it looked for `cut_bytes`, and keeps its bound on each line.
 

@@ -16,7 +16,7 @@ use conclave_plan::configuration::{Configuration, is_for_superusers};
 use conclave_plan::log::{LOG_BACKLOG, Logging, StatementClass};
 use conclave_plan::protocol::{Format, Formats};
 use conclave_runtime::{Instant, Runtime};
-use conclave_syntax::{ast, without_passwords};
+use conclave_syntax::{ast, may_hold_a_password, without_passwords};
 use conclave_value::Encoding;
 
 use crate::step::{Arguments, Sent, Step};
@@ -70,6 +70,12 @@ impl Entry {
     fn new(text: Text, logging: Logging) -> Self {
         let (executed, parameters, formats) = Default::default();
         Self { text, executed, parameters, formats, class: StatementClass::Other, logging }
+    }
+
+    fn parameters_may_hold_a_password(&self) -> bool {
+        let texts =
+            Vec::from_iter(self.parameters.iter().flatten().map(|it| String::from_utf8_lossy(it)));
+        may_hold_a_password(texts.iter().map(|it| &**it))
     }
 
     /// As `$1 = 'text', $2 = NULL, $3 = '\x00ff'`. A value that is cut is followed by `…`.
@@ -257,7 +263,8 @@ impl Session {
             shown = without_passwords(&text, first_value.min(bounds.text));
         }
         let parameters = (!shown.hides_values)
-            .then(|| entry.shown_parameters(self.current_configuration().encoding, bounds));
+            .then(|| entry.shown_parameters(self.current_configuration().encoding, bounds))
+            .filter(|_| !entry.parameters_may_hold_a_password());
         let mut rest =
             [Some(&shown.text), parameters.as_ref(), executed.as_ref().map(|it| &it.text)]
                 .map(|it| it.map_or("", String::as_str));

@@ -26,7 +26,7 @@ pub use lexer::NAME_LENGTH_MAX;
 use lexer::Pace;
 pub use lift::{Lifted, Lifter};
 use parser::Parser;
-pub use passwords::{Censored, without_passwords};
+pub use passwords::{Censored, may_hold_a_password, without_passwords};
 pub use shape::{Shape, shape_of};
 
 /// How deeply a statement may nest. The deepest leaves most of a 2 MiB stack free.

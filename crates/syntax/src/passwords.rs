@@ -18,6 +18,15 @@ fn mentions(text: &str, word: &str) -> bool {
     text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
+/// Whether these values spell a change of a role's password between them, or one is a connection string with a password.
+pub fn may_hold_a_password<'t>(values: impl Iterator<Item = &'t str> + Clone) -> bool {
+    let has_any =
+        |words: &[&str]| values.clone().any(|it| words.iter().any(|word| mentions(it, word)));
+    has_any(&["password"])
+        && has_any(&["role", "user", "group"])
+        && has_any(&["alter", "create", "password=", "password =", "password:", "password\":"])
+}
+
 /// At most `bytes_max` of `text`, with the string after each `PASSWORD` hidden. If a string may itself set a password, as
 /// the body of a `DO` or an argument of `format` can, all strings are hidden.
 pub fn without_passwords(text: &str, bytes_max: usize) -> Censored {
@@ -37,10 +46,8 @@ pub fn without_passwords(text: &str, bytes_max: usize) -> Censored {
         return cut_to(&head[..head.find(['\'', '$']).unwrap_or(head.len())], true);
     };
     let is_string = |token: &Token| token.kind == Kind::String;
-    let is_in_string = |word| tokens.iter().any(|it| is_string(it) && mentions(&it.text, word));
-    let hides_values = is_in_string("password")
-        && ["role", "user", "group"].into_iter().any(is_in_string)
-        && ["alter", "create"].into_iter().any(is_in_string);
+    let hides_values =
+        may_hold_a_password(tokens.iter().filter(|it| is_string(it)).map(|it| &*it.text));
     let (mut shown, mut copied, mut follows_keyword) = (String::new(), 0, false);
     for token in &tokens {
         if is_string(token) && (hides_values || follows_keyword) {
@@ -67,6 +74,7 @@ mod tests {
             "select run(format('alter user %I password %L', 'a', 'secret'))",
             "select run('alter role a ' || 'password ' || quote_literal('secret'))",
             "alter role a password 'secret",
+            "insert into peers values ('host=a user=b password=secret')",
         ] {
             for bytes_max in 0..=text.len() {
                 let shown = without_passwords(text, bytes_max).text;

@@ -133,6 +133,10 @@ fn a_line_has_no_password_and_no_second_line_and_is_bounded() {
             .exchange(&[built, bind("", "", &[Some(b"hush")], false), execute("", 0), sync()])
             .is_error()
     );
+    run(clerk, "select 'host=a user=b password=hush'");
+    let (echo, change) = (parse("", "select $1::text", &[]), b"alter role a password 'hush'");
+    let bound = bind("", "", &[Some(change)], false);
+    assert!(!clerk.exchange(&[echo, bound, execute("", 0), sync()]).is_error());
     run(clerk, "do $$begin for n in 1..5000 loop raise log E'said\\nforged'; end loop; end$$");
     let (lines, all) = (logged(&cluster), cluster.log(Process::Instance(2)));
     assert!(!all.contains("hush") && !all.contains("\nforged") && !all.contains(['\r', '\x1b']));
