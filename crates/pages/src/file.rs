@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use conclave_runtime::Bug;
 use conclave_storage::{BlockFormat, Copies, DiskGroup, File, Options, Priority, Purpose};
 use conclave_types::BLOCK_SIZE;
 use futures::TryFutureExt;
@@ -11,9 +13,9 @@ use futures::TryFutureExt;
 use crate::context::Context;
 use crate::error::Error;
 use crate::event::Event;
-use crate::offload::OffloadFiles;
+use crate::offload::{Name, OffloadFiles};
 use crate::page::{self, Body, DATA_FILE, PageId, Tag, Tags, Version};
-use crate::stored::Stored;
+use crate::stored::{Stored, StoredPage};
 use crate::witness::{self, Mark, Marks, Witness};
 
 /// The most pages in one write. A disk lets redo go ahead only between writes.
@@ -58,6 +60,22 @@ pub(crate) fn join_neighbours(pages: &[PageId], mut blocks: Bytes) -> Vec<(u64, 
     runs.map(|run| (offset_of(run[0]), blocks.split_to(run.len() * BLOCK_SIZE))).collect()
 }
 
+/// Lets storage ask which copies are the marked ones, in every file that holds pages.
+fn recognise_last_writes(context: &Context, group: &DiskGroup, data: &File, witness: &Witness) {
+    let (own_group, data, witness) = (group.clone(), data.clone(), witness.clone());
+    let asks_nobody = context.runtime.planted(Bug("OffloadResyncAsksNobody"));
+    group.recognise_last_writes(move |name| {
+        let (group, data, witness) = (own_group.clone(), data.clone(), witness.clone());
+        if name == DATA_FILE {
+            return Some(Arc::new(move |block| witness.names(block)));
+        }
+        let name = Name::parse(name).filter(|_| !asks_nobody)?;
+        Some(Arc::new(move |block| {
+            witness.names(&name.at_home(&group, block, tags_of(&data).written))
+        }))
+    });
+}
+
 pub(crate) struct DataFile {
     context: Context,
     group: DiskGroup,
@@ -91,7 +109,7 @@ impl DataFile {
         let (file, witness) =
             tokio::join!(biased; group.open_file(DATA_FILE), Witness::open(context, group));
         let (file, witness) = (file?, witness?);
-        witness.speak_for(&file);
+        recognise_last_writes(context, group, &file, &witness);
         Ok(Self {
             context: context.clone(),
             group: group.clone(),
@@ -115,7 +133,7 @@ impl DataFile {
     pub fn is_slow_at(&self, page: PageId) -> bool {
         self.file.is_slow_at(offset_of(page))
             && !self.tags().contains(Tag::NAMELESS)
-            && !self.context.runtime.planted(conclave_runtime::Bug("SlowPairIsWaitedFor"))
+            && !self.context.runtime.planted(Bug("SlowPairIsWaitedFor"))
     }
 
     /// How many pages exist, by the word of the control node.
@@ -199,6 +217,25 @@ impl DataFile {
             }
         }
         Ok(found)
+    }
+
+    /// Those of `pages`, which are in order and in one extent, whose marked write is on no online copy of an off-load file.
+    /// It does not read the data file, whose pair may be slow.
+    pub async fn not_offloaded(
+        &self,
+        mut pages: Vec<PageId>,
+    ) -> Result<Vec<PageId>, conclave_storage::Error> {
+        let (Some(&first), Some(last)) = (pages.first(), pages.last()) else { return Ok(pages) };
+        let (range, extent) = (first.0..last.0 + 1, self.offload.extent_of(first));
+        let found = self.read_offloaded([extent].into(), range.clone(), Priority::Background).await?;
+        let testimony = self.witness.read(range, Priority::Read).await?;
+        pages.retain(|&page| {
+            let mark = testimony.mark(page);
+            !found.iter().any(|(first, copies)| {
+                StoredPage::among((self.tags(), *first, copies), page, mark).current().is_some()
+            })
+        });
+        Ok(pages)
     }
 
     pub async fn read_page(&self, page: PageId) -> Result<Stored, conclave_storage::Error> {

@@ -46,7 +46,7 @@ pub(crate) struct Name {
 }
 
 impl Name {
-    fn parse(name: &str) -> Option<Self> {
+    pub fn parse(name: &str) -> Option<Self> {
         let [window, extents, node, life, number] =
             Vec::from_iter(name.strip_prefix(OFFLOAD_PREFIX)?.split('-'))[..]
         else {
@@ -70,6 +70,25 @@ impl Name {
     /// Which of its own extents stands in for `extent`.
     fn slot_of(self, extent: u64) -> Option<u64> {
         self.extents().position(|it| it == extent).map(|slot| slot as u64)
+    }
+
+    /// The page that its block at `place` stands in for.
+    pub fn page_at(self, group: &DiskGroup, place: u64) -> Option<PageId> {
+        let count = pages_of(group, 0).end;
+        Some(PageId(self.extents().nth((place / count) as usize)? * count + place % count))
+    }
+
+    /// No other file that has lain on these disks is likely to have the same.
+    fn tag(self, group: &DiskGroup) -> Tag {
+        Tag(crc32c::crc32c_append(group.identity(), self.to_string().as_bytes()).max(1))
+    }
+
+    /// One of its blocks, as it would be in a data file with this `tag`.
+    pub fn at_home(self, group: &DiskGroup, block: &[u8], tag: Tag) -> Vec<u8> {
+        let (mut block, (place, _)) = (block.to_vec(), page::label_of(block));
+        let page = self.page_at(group, place.0).unwrap_or(place);
+        relabel(&mut block, (self.tag(group), place), (tag, page));
+        block
     }
 }
 
@@ -146,11 +165,6 @@ impl OffloadFiles {
         self.pages_in(slot).start + page.0 - self.pages_in(extent).start
     }
 
-    /// No other file that has lain on these disks is likely to have the same.
-    fn tag_of(&self, name: Name) -> Tag {
-        Tag(crc32c::crc32c_append(self.group.identity(), name.to_string().as_bytes()).max(1))
-    }
-
     /// Everybody's, or just those that stand in for one extent.
     pub async fn list(&self, extent: Option<u64>) -> Result<Vec<Name>, Error> {
         let window = extent.map(|it| format!("{}-", it / WINDOW_EXTENTS)).unwrap_or_default();
@@ -166,7 +180,7 @@ impl OffloadFiles {
         pages: Range<u64>,
         priority: Priority,
     ) -> Result<Option<Copies>, Error> {
-        let (first, own_tag) = (self.place_of(name, PageId(pages.start)), self.tag_of(name));
+        let (first, own_tag) = (self.place_of(name, PageId(pages.start)), name.tag(&self.group));
         let read = async {
             let count = (pages.end - pages.start) as usize;
             let file = self.group.open_file(&name.to_string()).await?;
@@ -197,7 +211,7 @@ impl OffloadFiles {
     ) -> Result<bool, Error> {
         let (_writing, runtime) = (self.writing.read().await, &self.context.runtime);
         while let Some((name, file)) = self.open(extent, &next).await? {
-            let tag = self.tag_of(name);
+            let tag = name.tag(&self.group);
             let moved = |(offset, blocks): &(u64, Bytes)| {
                 let first = self.place_of(name, PageId(offset / BLOCK_SIZE as u64));
                 let mut blocks = blocks.to_vec();
@@ -271,7 +285,7 @@ impl OffloadFiles {
     }
 
     async fn make(&self, name: Name) -> Result<File, Error> {
-        let options = Options::database_of(BlockFormat::Versioned { tag: self.tag_of(name).0 });
+        let options = Options::database_of(BlockFormat::Versioned { tag: name.tag(&self.group).0 });
         let size = name.extents().count() as u64 * self.group.extent_size();
         let file = self.group.create(&name.to_string(), size, options).await?;
         self.made.notify_one();

@@ -29,6 +29,8 @@ const OPAQUE_SPOOL_PREFIX: &str = "db/stream/spool-";
 pub(crate) const OWNED_PREFIX: &str = "db/";
 /// The owner may itself be waiting for the disk. What is then left unequal is the scrub's to repair.
 const OWNER_PATIENCE: Duration = Duration::from_secs(3);
+/// One that is at work may have to read a slow pair.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A disk, and the epoch in which it began to be resynced.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -147,10 +149,12 @@ impl Node {
             return Ok(is_done);
         }
         let word = async {
-            self.dropped_writes.wait_for(|all| all.get(&file.id()).cloned()).await(places).await
+            let hook = self.dropped_writes.wait_for(Option::clone);
+            let hook = self.runtime.timeout(OWNER_PATIENCE, hook).await?;
+            self.runtime.timeout(ANSWER_PATIENCE, hook(file.name(), places)).await
         };
         // Without its word, an old block may be what the redo needs, and must have two copies.
-        match self.runtime.timeout(OWNER_PATIENCE, word).await {
+        match word.await {
             Ok(true) => copy(Misreads::KeepBoth).await,
             Ok(false) | Err(_) => copy(Misreads::KeepJunk).await,
         }

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use crate::control::Log;
 use crate::metadata::layout::{Geometry, Halves, Root};
 use crate::metadata::space::Space;
-use crate::mirror::Estate;
+use crate::mirror::{Estate, IsLastWrite};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileChange, FileState, MemberRequest};
 use crate::{
@@ -188,6 +188,25 @@ impl DiskGroup {
         hook: impl Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send + 'static,
     ) {
         *self.node.voucher.lock() = Some(Box::new(hook));
+    }
+
+    /// A disk that drops writes may keep an earlier database's block, with a higher version. So a move or a resync
+    /// prefers a lower one that has missed no write, if it is known for the last write to its place. `hook` gives the judge of that for a file's name.
+    pub fn recognise_last_writes(
+        &self,
+        hook: impl Fn(&str) -> Option<IsLastWrite> + Send + 'static,
+    ) {
+        *self.node.last_writes.lock() = Some(Box::new(hook));
+    }
+
+    /// Before a resync puts sound blocks over zeros or junk, it gives the file's name and their places to `hook`. That tells whether the online
+    /// copies have dropped a write of one, which only the returning disk may then have. What it can write again, it does.
+    /// It may wait for the disks that are online, but not for long for the one that returns.
+    pub fn look_for_dropped_writes(
+        &self,
+        hook: impl Fn(&str, Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        self.node.dropped_writes.set(Some(Arc::new(hook)));
     }
 
     /// Each block that [`File::note_loss`] was given, with the name of its file.

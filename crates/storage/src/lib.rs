@@ -113,7 +113,7 @@ pub use group::{DiskGroup, format};
 pub use headroom::{Purpose, RUN_FILE_PREFIX};
 pub use import::{DiskWrite, Import};
 pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options, Placement};
-pub use mirror::Outset;
+pub use mirror::{IsLastWrite, Outset};
 pub use protocol::{DiskUsage, ResyncProgress, Status};
 pub use register::{Edition, Heard, PART_BYTES, PARTS, Part};
 pub use reshape::{Mistake, NewDisk, Obstacle, Rebalancing, Reshape};

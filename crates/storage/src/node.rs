@@ -1,6 +1,6 @@
 //! What every member has, and how it talks to the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use crate::errand::Errands;
 use crate::file::MapCache;
 use crate::metadata::catalog::RequestId;
 use crate::metadata::layout::Root;
-use crate::metadata::map::FileId;
 use crate::metadata::sums;
 use crate::mirror::{Disks, Grain, IsLastWrite, Stamps};
 use crate::protocol::{ControlRequest, MemberRequest, Piece, Request};
@@ -29,7 +28,8 @@ const VOTE_SLOT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
 
 type VoteSlotHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
 type VouchHook = Box<dyn Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send>;
-type DropHook = Arc<dyn Fn(Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
+type LastWriteHook = Box<dyn Fn(&str) -> Option<IsLastWrite> + Send>;
+type DropHook = Arc<dyn Fn(&str, Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// One member's storage manager.
 pub(crate) struct Node {
@@ -47,9 +47,9 @@ pub(crate) struct Node {
     pub plain_writes: Semaphore,
     pub before_a_vote_slot_moves: Mutex<Option<VoteSlotHook>>,
     pub voucher: Mutex<Option<VouchHook>>,
-    pub last_writes: Mutex<BTreeMap<FileId, IsLastWrite>>,
-    /// See [`crate::File::look_for_dropped_writes`].
-    pub dropped_writes: Watched<BTreeMap<FileId, DropHook>>,
+    pub last_writes: Mutex<Option<LastWriteHook>>,
+    /// See [`crate::DiskGroup::look_for_dropped_writes`].
+    pub dropped_writes: Watched<Option<DropHook>>,
     requests: Mutex<Requests>,
 }
 
@@ -97,7 +97,7 @@ impl Drop for Running {
         self.0.stamps.close();
         // They may hold this node.
         self.0.before_a_vote_slot_moves.lock().take();
-        self.0.last_writes.lock().clear();
+        self.0.last_writes.lock().take();
         self.0.dropped_writes.update(std::mem::take);
         self.0.voucher.lock().take();
     }

@@ -16,7 +16,8 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::cache::Round;
 use crate::error::Error;
 use crate::instance::Pages;
-use crate::page::{Block, Body, Mode, PageId, Version};
+use crate::offload::Name;
+use crate::page::{Block, Body, DATA_FILE, Mode, PageId, Version};
 use crate::stored::StoredPage;
 use crate::witness::{Mark, Marks, SHEET_PAGES};
 
@@ -29,6 +30,9 @@ const WRITE_PATIENCE: Duration = Duration::from_millis(250);
 const SECTION_PAGES: u64 = 1 << 20;
 /// A repair can be spoiled by the page being taken away, or hidden by a further write.
 const REPAIR_ATTEMPTS: usize = 8;
+/// A repair may wait for a recovery, and that for the disk whose resync has asked. So it gets this long, and so many times as long as a read takes.
+const REPAIR_PATIENCE: Duration = Duration::from_millis(2750);
+const REPAIR_ROUND_TRIPS: u32 = 8;
 const PROBLEMS_LISTED_MAX: usize = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -182,33 +186,50 @@ impl Pages {
 
     pub(super) fn advise_resyncs(&self) {
         let pages = self.clone();
-        self.0.file.storage().look_for_dropped_writes(move |places| {
-            let (pages, runtime) = (pages.clone(), pages.runtime());
-            let (sender, answer) = oneshot::channel();
-            // It outlives a resync that tires of waiting, so no repair is cut short.
-            runtime.spawn(async move { drop(sender.send(pages.has_lost_a_write(places).await)) });
-            Box::pin(async { matches!(answer.await, Ok(Ok(true))) })
+        self.group().look_for_dropped_writes(move |name, places| {
+            let (pages, name) = (pages.clone(), name.to_owned());
+            Box::pin(async move { pages.has_lost_a_write(&name, places).await == Ok(true) })
         });
     }
 
-    /// Whether the last write of one of `pages` is on no online disk, and neither a cache nor the redo has it.
+    /// Whether the last write to one of some `places` of a file is on no online disk, and neither a cache nor the redo has it.
     /// Those that they have are written again.
-    async fn has_lost_a_write(&self, mut pages: Vec<u64>) -> Result<bool, Error> {
-        pages.sort_unstable();
-        let (Some(&first), Some(&last)) = (pages.first(), pages.last()) else { return Ok(false) };
-        let mut suspects =
-            self.survey_all(runs_of(first..last + 1).collect(), false).await?.suspects;
-        suspects.retain(|it| it.flaw == Flaw::Outdated && pages.binary_search(&it.page.0).is_ok());
-        if !suspects.is_empty() {
-            self.0.context.runtime.sleep(WRITE_PATIENCE).await;
-        }
-        for Suspect { page, .. } in self.unchanged(suspects).await? {
-            self.0.context.runtime.probe("pages: a resync met a page that was behind its mark");
-            if !self.repair(page).await? {
-                return Ok(true);
+    async fn has_lost_a_write(&self, file: &str, mut places: Vec<u64>) -> Result<bool, Error> {
+        let runtime = self.runtime();
+        places.sort_unstable();
+        let (pages, runs): (Vec<_>, Vec<_>) = match (Name::parse(file), &places[..]) {
+            (Some(name), _) if !runtime.planted(Bug("OffloadResyncAsksNobody")) => {
+                let pages = places.iter().filter_map(|&it| name.page_at(self.group(), it));
+                let pages = self.0.file.not_offloaded(pages.collect()).await?;
+                pages.into_iter().map(|page| (page, (page, 1))).unzip()
             }
+            (_, &[first, ..]) if file == DATA_FILE => {
+                let runs = runs_of(first..places[places.len() - 1] + 1).collect();
+                (places.into_iter().map(PageId).collect(), runs)
+            }
+            _ => return Ok(false),
+        };
+        let mut suspects = self.survey_all(runs, false).await?.suspects;
+        suspects.retain(|it| it.flaw == Flaw::Outdated && pages.binary_search(&it.page).is_ok());
+        if !suspects.is_empty() {
+            runtime.sleep(WRITE_PATIENCE).await;
         }
-        Ok(false)
+        let began = runtime.now();
+        let (suspects, pages) = (self.unchanged(suspects).await?, self.clone());
+        let patience = REPAIR_PATIENCE + REPAIR_ROUND_TRIPS * (runtime.now() - began);
+        let repair = async move {
+            for Suspect { page, .. } in suspects {
+                pages.runtime().probe("pages: a resync met a page that was behind its mark");
+                if !pages.repair(page).await? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        // It outlives a resync that tires of waiting, so no repair is cut short.
+        let (sender, answer) = oneshot::channel();
+        runtime.spawn(async move { drop(sender.send(repair.await)) });
+        runtime.timeout(patience, answer).await.ok().and_then(Result::ok).unwrap_or(Ok(false))
     }
 
     /// Checks some `bytes` of the file that holds `node`'s redo. With `repair`, nothing that is

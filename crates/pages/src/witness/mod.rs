@@ -19,6 +19,7 @@ use conclave_cluster::{Membership, MissingDisks, Need, VoteSlot};
 use conclave_mesh::Channel;
 use conclave_storage::{DiskGroup, File, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
+use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 pub(crate) use self::book::Book;
@@ -135,18 +136,15 @@ impl Witness {
         Ok(self.file.refresh().await? / BLOCK_SIZE as u64)
     }
 
-    /// Lets storage ask which copies in `data` are the marked ones.
-    pub fn speak_for(&self, data: &File) {
-        let witness = self.clone();
-        data.recognise_last_writes(move |block| {
-            let (witness, page, mark) = (witness.clone(), label_of(block).0, Mark::of(block));
-            Box::pin(async move {
-                // The vote disks may be waiting for the very resync that asks.
-                let read = witness.read(page.0..page.0 + 1, Priority::Read);
-                let heard = witness.context.runtime.timeout(COPIERS_PATIENCE, read).await;
-                matches!(heard, Ok(Ok(testimony)) if testimony.mark(page) == mark)
-            })
-        });
+    /// Whether `block`, which is sound, is the marked write of its page.
+    pub fn names(&self, block: &[u8]) -> BoxFuture<'static, bool> {
+        let (witness, page, mark) = (self.clone(), label_of(block).0, Mark::of(block));
+        Box::pin(async move {
+            // The vote disks may be waiting for the very resync that asks.
+            let read = witness.read(page.0..page.0 + 1, Priority::Read);
+            let heard = witness.context.runtime.timeout(COPIERS_PATIENCE, read).await;
+            matches!(heard, Ok(Ok(testimony)) if testimony.mark(page) == mark)
+        })
     }
 
     /// Whether a mark for `page` would have to wait for a disk, by `testimony`.

@@ -7,10 +7,12 @@ use conclave_pages::testing::{PATIENCE, Setup, Shape};
 use conclave_pages::{Error, Event, Mode, OFFLOAD_PREFIX, Observation, PageId};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{DeviceSpeed, NetworkPath, World, catch_bug_by, simulate};
+use conclave_storage::Location;
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
 use crate::damage::{check, checkpoint, flaws, restart_all};
+use crate::last_copy::{resync_in_full, stop};
 use crate::rig::{Rig, SECOND};
 use crate::scenarios::change;
 
@@ -297,6 +299,44 @@ fn an_offload_file_that_is_misread_as_zeros_is_kept() {
     simulate(0..2, an_offload_file_is_misread);
     let bug = Bug("OffloadedZerosAreBelieved");
     catch_bug_by(bug, &["were deleted"], 0..1, an_offload_file_is_misread);
+}
+
+/// One disk of an off-load file has dropped a page's last write. The other returns, and misreads that page for a while.
+async fn an_offload_file_is_resynced(world: World) {
+    let (rig, pair) = offloaded(&world).await;
+    let group = rig.life(1).layers.group().clone();
+    let files = group.list().await.unwrap();
+    let copies = files.iter().filter(|it| it.name.starts_with(OFFLOAD_PREFIX));
+    let at = |copy: &Location| {
+        let start = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * group.extent_size();
+        (rig.cluster.drive(copy.disk.0), start + 9 * BLOCK_SIZE as u64)
+    };
+    let peek = |copy: &Location| at(copy).0.peek(at(copy).1, BLOCK_SIZE);
+    let poke = |copy: &Location, block: &[u8]| at(copy).0.poke(at(copy).1, block);
+    let mut before = Vec::from_iter(copies.flat_map(|it| it.extents()).map(|it| (peek(&it[0]), it)));
+    change_all(&rig).await;
+    checkpoint(&rig).await;
+    before.retain(|(old, copies)| *old != [0; BLOCK_SIZE][..] && peek(&copies[0]) != *old);
+    let (old, copies) = before.first().expect("a page is off-loaded twice to one place");
+    let ([good, bad], last) = ([&copies[0], &copies[1]], peek(&copies[0]));
+    let misread = [[0, 0xa5][world.seed() as usize % 2]; BLOCK_SIZE];
+    stop(&rig, good.disk.0).await;
+    poke(bad, old);
+    poke(good, &misread);
+    resync_in_full(&rig, good.disk.0).await;
+    assert!(peek(good) == misread[..], "the last copy is overwritten");
+    poke(good, &last);
+    limit(&rig, &pair, QUICK);
+    rig.verify_on(1).await;
+}
+
+#[test]
+fn a_resync_of_an_offload_file_spares_a_last_copy_that_is_misread() {
+    simulate([0, 1, 4, 5], an_offload_file_is_resynced);
+    for seed in 0..2 {
+        let bug = Bug("OffloadResyncAsksNobody");
+        catch_bug_by(bug, &["is overwritten"], seed..seed + 1, an_offload_file_is_resynced);
+    }
 }
 
 /// Pages move between small caches while one pair after another crawls, and machines fail.

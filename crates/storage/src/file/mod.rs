@@ -445,27 +445,9 @@ impl File {
             liar: None,
             spares_contents: false,
             register: Register::of(&access.map, self.node.root.salt),
-            is_last_write: self.node.last_writes.lock().get(&self.id()).cloned(),
+            is_last_write: self.node.last_writes.lock().as_ref().and_then(|it| it(name)),
             misreads: Misreads::KeepJunk,
         })
-    }
-
-    /// A disk that drops writes may keep an earlier database's block, with a higher version. So a move or a resync
-    /// prefers a lower one that has missed no write, if `hook` knows it for the last write to its place.
-    pub fn recognise_last_writes(
-        &self,
-        hook: impl Fn(&[u8]) -> futures::future::BoxFuture<'static, bool> + Send + Sync + 'static,
-    ) {
-        self.node.last_writes.lock().insert(self.id(), Arc::new(hook));
-    }
-
-    /// Before a resync puts sound blocks over zeros or junk, it gives their places to `hook`. That tells whether the online
-    /// copies have dropped a write of one, which only the returning disk may then have. What it can write again, it does.
-    pub fn look_for_dropped_writes(
-        &self,
-        hook: impl Fn(Vec<u64>) -> futures::future::BoxFuture<'static, bool> + Send + Sync + 'static,
-    ) {
-        self.node.dropped_writes.update(|all| all.insert(self.id(), Arc::new(hook)));
     }
 
     /// The cached map, unless the file has been deleted.

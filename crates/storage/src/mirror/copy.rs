@@ -24,8 +24,8 @@ use crate::{BlockFormat, Copies, Error, Location};
 
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
-/// See [`crate::File::recognise_last_writes`].
-pub(crate) type IsLastWrite = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, bool> + Send + Sync>;
+/// Whether a sound block is the last write to its place. See [`crate::DiskGroup::recognise_last_writes`].
+pub type IsLastWrite = Arc<dyn Fn(&[u8]) -> BoxFuture<'static, bool> + Send + Sync>;
 
 /// What a resync does where its disk gives junk or zeros, and a source is sound. The disk may have misread the last write,
 /// and the source may have dropped that.

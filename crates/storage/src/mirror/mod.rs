@@ -17,7 +17,8 @@ mod tracker;
 mod vote_slots;
 
 pub(crate) use chunks::{Blocks, ChunkMask, Chunks, Grain};
-pub(crate) use copy::{IsLastWrite, Misreads, Verifier};
+pub use copy::IsLastWrite;
+pub(crate) use copy::{Misreads, Verifier};
 pub(crate) use handovers::{Estate, Handover, Handovers};
 pub(crate) use io::{Payload, Put, Skipped, Span};
 pub use omissions::Outset;
