@@ -100,7 +100,7 @@ pub struct Settings {
     pub thrifty_growth: u64,
     /// A compaction writes at least so many bytes a second, as does a flush.
     pub least_pace: u64,
-    /// So many commits a second are let in, however far background work is behind.
+    /// So many commits a second are let in, however far background work is behind, unless the flushes carry fewer.
     pub least_admitted: f64,
     /// How long a replaced run is kept for those who are still reading it.
     pub delete_delay: Duration,

@@ -435,6 +435,16 @@ fn the_throttle_holds_payments_to_the_pace_of_slow_flushes() {
     }
 }
 
+/// They can carry 625 payments a second, which is less than `Settings::least_admitted`.
+#[test]
+fn the_throttle_holds_payments_to_the_pace_of_flushes_that_crawl() {
+    for offered in [3e3, 20e3] {
+        let record = run_for_an_hour(Machine { flush: 0.1e6, ..FAST }, offered, TERABYTE);
+        record.assert_bounded();
+        assert!(record.payments_per_second > 600.0, "{record:?}");
+    }
+}
+
 /// The leaves are counted twice a second, and a flush is taken to keep up until it shows otherwise.
 #[test]
 #[should_panic(expected = "the leaves have outgrown the cache")]

@@ -13,12 +13,18 @@ use super::{Average, MEMORY, Share, ThrottleLimit, Tick};
 const HORIZON: Duration = Duration::from_secs(2);
 /// However much is lacking, the trees may grow by this part of what is flushed.
 const LEAST_SHARE: f64 = 0.25;
+/// Longer than the pauses of a flush that is at work.
+const LONG_MEMORY: Duration = Duration::from_secs(5);
+/// A floor leaves the rest of what is flushed for winning back what is lacking.
+const FLOOR_SHARE: f64 = 0.75;
 /// A flush that has stood still for so long is not waiting for its share.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct FlushDebt {
     flushed_bytes: Average,
+    /// The same over [`LONG_MEMORY`], once anything has been flushed while room was short.
+    lasting: Option<Average>,
     moved_at: Instant,
 }
 
@@ -38,8 +44,13 @@ impl FlushDebt {
         let Some(spare_bytes) = spare_bytes else {
             // The next flush is taken to keep up, until it shows otherwise.
             self.flushed_bytes.per_second = self.flushed_bytes.per_second.max(added);
+            self.lasting = None;
             return None;
         };
+        if flushed_bytes > 0.0 || self.lasting.is_some() {
+            let hoped = Average { per_second: added };
+            self.lasting.get_or_insert(hoped).follow(flushed_bytes, elapsed, LONG_MEMORY);
+        }
         self.flushed_bytes.follow(flushed_bytes, elapsed, MEMORY);
         let flushed = self.flushed_bytes.per_second;
         let (keeping_up, least) =
@@ -48,6 +59,12 @@ impl FlushDebt {
             true => (keeping_up / added, ThrottleLimit::FlushRate),
             false => (least / added, ThrottleLimit::CacheOverflow),
         })
+    }
+
+    /// The part of the present rate beyond which no floor may hold it. Trees that grow faster than they are flushed for
+    /// long overflow the cache, and the rate then falls far below any floor.
+    pub fn highest_floor(&self, added: f64) -> f64 {
+        self.lasting.map_or(f64::INFINITY, |it| it.per_second * FLOOR_SHARE / added)
     }
 }
 

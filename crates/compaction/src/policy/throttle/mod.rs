@@ -2,7 +2,7 @@
 //!
 //! Each of three debts ends in a standstill or a collapse if it runs up: a full log, an overflowing cache, and runs so deep
 //! that flushes stop. Each says what part of the present rate it can bear, and the least holds, down to
-//! `Settings::least_admitted`. The rest waits in the hub's queue, where it holds nothing.
+//! `Settings::least_admitted`, or to less if the flushes cannot carry that. The rest waits in the hub's queue, where it holds nothing.
 
 mod checkpoints;
 mod flushes;
@@ -24,6 +24,8 @@ use merges::MergeDebt;
 const MEMORY: Duration = Duration::from_secs(1);
 /// A limit of over so many times the present rate is none.
 const SLACK: f64 = 1.5;
+/// So much of `Settings::least_admitted` is let in, however slow the flushes are.
+const LOWEST_FLOOR: f64 = 0.05;
 
 /// What the rest of the policy knows of the trees.
 pub(super) struct Debts<'a> {
@@ -79,7 +81,9 @@ impl WriteThrottle {
         let for_flushes = self.flushes.share(tick, spare_bytes, added, flushed);
         let for_checkpoints = self.checkpoints.share(tick, &load.log);
 
-        let least = (settings.least_admitted / self.commits.per_second, ThrottleLimit::MinimumRate);
+        let floor = settings.least_admitted / self.commits.per_second;
+        let floor = floor.min(self.flushes.highest_floor(added)).max(floor * LOWEST_FLOOR);
+        let least = (floor, ThrottleLimit::MinimumRate);
         let binding = |share: Option<Share>| {
             share.map(|it| if it.0 >= least.0 { it } else { least }).filter(|it| it.0 < SLACK)
         };
