@@ -8,7 +8,7 @@ use conclave_types::{DiskId, Epoch, Level, NodeId};
 
 use crate::evidence::{Condition, DiskEvidence};
 use crate::record::Record;
-use crate::{Disk, DiskEvent, DiskState, Event};
+use crate::{Disk, DiskEvent, DiskState, Event, VOTE_GROUPS_MIN};
 
 /// The most bytes that [`crate::View::storage_root`] may have.
 pub const STORAGE_ROOT_LIMIT: usize = 4096;
@@ -29,6 +29,8 @@ pub enum Change {
     /// Has the logs do without as many of these disks as can be spared. It does nothing below level 6.
     SuspendVoteSlots(Vec<DiskId>),
     ResumeVoteSlots,
+    /// The vote slots that have been online since this epoch are [stale](crate::View::stale_vote_slots) no more.
+    VoteSlotsRenewed(Epoch),
     /// Takes a disk offline although it answers heartbeats. It is tried again after a rest.
     DiskFailed {
         disk: DiskId,
@@ -147,6 +149,10 @@ impl Change {
                 draft.resume_vote_slots();
                 Ok(())
             }
+            Self::VoteSlotsRenewed(epoch) => {
+                renew_vote_slots(draft, epoch);
+                Ok(())
+            }
             Self::DiskFailed { disk, boot } => {
                 demote(draft, evidence, disk, boot, DiskState::Offline)
             }
@@ -204,6 +210,17 @@ fn suspend_vote_slots(draft: &mut Record, disks: &[DiskId]) {
         if draft.view.level >= Level::V0_6 && draft.view.can_suspend_any(&[disk]) {
             draft.view.set_vote_slot_online(disk, false);
             draft.note(Event::Disk(disk, DiskEvent::VoteSlotSuspended));
+            if draft.view.level >= Level::V0_7 {
+                draft.view.stale_vote_slots.insert(disk);
+            }
+        }
+    }
+}
+
+fn renew_vote_slots(draft: &mut Record, epoch: Epoch) {
+    for vote_slot in draft.view.vote_slots().iter().filter(|it| it.online && it.changed <= epoch) {
+        if draft.view.stale_vote_slots.remove(&vote_slot.disk) {
+            draft.note(Event::Disk(vote_slot.disk, DiskEvent::VoteSlotRenewed));
         }
     }
 }
@@ -322,6 +339,12 @@ fn set_vote_disks(draft: &mut Record, disks: &BTreeSet<DiskId>) -> Result<(), Re
         Vec::from_iter(moved.vote_slots().into_iter().filter(|vote_slot| !vote_slot.online));
     if disks.len() - behind.len() < moved.vote_majority() {
         return Err(Refusal::Offline(behind[0].disk));
+    }
+    // Fewer votes must not leave the marks to the word of too few.
+    if let Some(&stale) = moved.stale_vote_slots.first()
+        && moved.groups_with_marks() < draft.view.groups_with_marks().min(VOTE_GROUPS_MIN)
+    {
+        return Err(Refusal::Offline(stale));
     }
     draft.former_vote_disks = draft.view.vote_disks().collect();
     draft.view = moved;

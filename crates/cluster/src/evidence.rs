@@ -96,8 +96,21 @@ pub(crate) struct Sighting {
     pub unfenced_for: Duration,
     /// It alone takes seconds to answer, and its data path is not seen to do better.
     pub straggles: bool,
-    /// It has failed, and has not just shown that its link is quick.
+    /// It has failed, and has not just shown that its link and its device are quick.
     pub is_unproven: bool,
+    pub loss: Loss,
+}
+
+/// How much of the last seconds a link has spent waiting for packets that had to be sent again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Loss {
+    #[default]
+    Slight,
+    /// Its answers are late, and not as losses would make them.
+    Unclear,
+    /// Enough to keep a disk out, but not to put it out.
+    Lingering,
+    Heavy,
 }
 
 /// The part of a disk's header that decisions use.

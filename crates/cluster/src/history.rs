@@ -134,7 +134,7 @@ pub enum Slowness {
     Starved,
     /// One of its threads is blocked for good, as in a deadlock.
     Stuck,
-    /// It may be late through its own bulk load. A node says that only of itself, from level 6 on, and nobody is evicted for it.
+    /// It may be late through its own bulk load or reads. A node says that only of itself, from level 6 on, and nobody is evicted for it.
     Loading,
 }
 
@@ -156,6 +156,8 @@ pub enum DiskEvent {
     /// These two need level 6.
     VoteSlotSuspended,
     VoteSlotResumed,
+    /// From level 7 on.
+    VoteSlotRenewed,
 }
 
 impl fmt::Display for Event {
@@ -232,6 +234,7 @@ impl fmt::Display for DiskEvent {
             }
             Self::VoteSlotSuspended => "is slow, and takes no logs for now",
             Self::VoteSlotResumed => "takes logs again",
+            Self::VoteSlotRenewed => "has all marks and metadata again",
             Self::Added => "was added",
             Self::Removed => "was removed",
         })

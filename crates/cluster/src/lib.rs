@@ -38,11 +38,13 @@
 //!     within an epoch is known by the stamp that it has recorded, and stays offline. (`lineage`)
 //! 12. An image of a disk from during its resync never passes for that disk once it is online: a stamp comes between.
 //! 13. Each vote disk has one vote slot, which says when it last left, came online or moved ([`View::vote_slots`]).
-//!     One that is suspended lacks only logs. It counts as away, and is online again in any record that takes another out.
+//!     One that is suspended counts as away, and is online again in any record that would leave too few others.
 //! 14. The level never falls, and a record is written in the format of its own level. It rises only while every
 //!     member, and every disk in the group, supports the new one. From then on no other program is admitted, or heard as a disk.
 //! 15. A vote slot counts towards what may be lost only once the control node has found every ring whole on it
 //!     ([`View::has_whole_logs`]), and only until it next changes.
+//! 16. From level 7 on, a vote slot is *stale* from its suspension until it has been online throughout a renewal of all marks and
+//!     metadata. Only a stale one may lack any of those. A suspension leaves three groups that are not stale.
 //!
 //! Only an operator can step outside these, by opening a [`Minority`]. That begins another history, to which they apply anew.
 //!
@@ -70,6 +72,8 @@
 //!   judged by its quickest answers, and the mesh early only while every member's tasks run at once, or
 //!   its mesh to some other is quick. So a machine that is merely full costs nobody a vote slot. Beside one that
 //!   lags, a member goes early only if its mesh brings nobody anything, while that of the others does.
+//! - *A disk whose link loses many packets goes,* if it does so for every member and the links to its mirrors do not. Between
+//!   sites such a link first counts as cut, so that one side's members are left.
 //! - *Members and their disks stay together.* Of the sides of a split, one that reaches all the data goes before a larger one,
 //!   and no disk that some side reaches goes before that is settled.
 //! - *A member whose tasks wait for each other is stuck,* on its own word ([`Membership::note_impasse`]). It also resigns

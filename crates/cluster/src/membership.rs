@@ -218,7 +218,10 @@ impl Membership {
 
     /// Makes `change` in a new epoch, and returns a view in which it is in effect.
     pub async fn propose(&self, change: Change) -> Result<Arc<View>, ProposeError> {
-        if let Change::Resynced { .. } | Change::VoteSlotResynced { .. } = change {
+        if let Change::Resynced { .. }
+        | Change::VoteSlotResynced { .. }
+        | Change::VoteSlotsRenewed(_) = change
+        {
             // A copy made during the resync must not pass for the disk once that is online.
             self.raise_stamp().await?;
         }
@@ -337,6 +340,12 @@ impl Membership {
             true => Loading::default(),
             false => self.agent().know(|knowledge| knowledge.loads.clone()),
         }
+    }
+
+    /// Says that this member is reading from the disks at a rate which may fill its link, and which no slow link would carry.
+    /// For a moment it is then slow only if it crawls, even if it is pivotal: its heir would have to read the same.
+    pub fn note_heavy_reads(&self) {
+        self.agent().know(|knowledge| knowledge.note_heavy_reads());
     }
 
     /// Says whether the other members' work passes through this one. If so, they wait less for it.

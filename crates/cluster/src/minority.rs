@@ -137,7 +137,7 @@ fn choose_disks(
         vote_slot.group != kept[0].group
             || vote_slot.zone_holds_data && lost.iter().all(|other| other.zone != vote_slot.zone)
     });
-    if !has_every_block {
+    if !has_every_block || kept.iter().all(|it| view.stale_vote_slots.contains(&it.disk)) {
         return Err(Unopenable::LacksRedo);
     }
     Ok(view.disks.keys().copied().filter(has_data).chain(kept.iter().map(|it| it.disk)).collect())

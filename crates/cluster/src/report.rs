@@ -188,7 +188,7 @@ pub(crate) struct Vigour {
     pub losses: Losses,
     /// For how long its ordinary threads together have run in each second.
     pub running: Duration,
-    /// And for how long they have waited for a processor.
+    /// And for how long they have waited for a processor, or their machine for its host.
     pub waiting: Duration,
     /// The processor time that its machine has left unused in each of the last few seconds.
     pub spare: Duration,

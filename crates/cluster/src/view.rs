@@ -46,6 +46,10 @@ pub struct View {
     /// It is stored from level 7 on, after the rest of the record.
     #[serde(skip)]
     pub logs_whole_in: Epoch,
+    /// The vote disks that have been suspended, and may lack marks and metadata until the control node has written all of those anew
+    /// (invariant 16). There are none below level 7. They are stored last.
+    #[serde(skip)]
+    pub stale_vote_slots: BTreeSet<DiskId>,
     /// Their ids are never used again, so an outdated configuration cannot mistake one for another.
     pub removed_disks: BTreeSet<DiskId>,
     /// Disks that hold copies of the same data. Sets may overlap. Each has an online disk.

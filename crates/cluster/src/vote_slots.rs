@@ -28,7 +28,7 @@ pub struct VoteSlot {
     /// Whether any disk of that zone holds pages and runs.
     pub zone_holds_data: bool,
     /// It takes every write, and its files are up to date but for [the rings](View::has_whole_logs). That may be so while the rest of its disk is still resyncing. If only its disk is online, it is
-    /// *suspended*: it takes every write but those of the logs, and so can come back at any moment.
+    /// *suspended*: it takes no logs, nor marks and metadata if it is [stale](View::stale_vote_slots), and can come back at any moment.
     pub online: bool,
     /// The last epoch in which any of the above changed. A restart through which the disk stays
     /// online is no change, although it raises [`Disk::since`](crate::Disk::since). Nor is it one that the disk
@@ -108,6 +108,13 @@ impl View {
         // No ring is older than the first epoch.
         let whole_in = self.logs_whole_in.max(Epoch(1));
         self.vote_slots.iter().any(|it| it.disk == disk && it.online && it.changed <= whole_in)
+            && !self.stale_vote_slots.contains(&disk)
+    }
+
+    /// In how many groups the vote slots lie that are not stale, online or not.
+    pub fn groups_with_marks(&self) -> usize {
+        let current = self.vote_disks().filter(|disk| !self.stale_vote_slots.contains(disk));
+        BTreeSet::from_iter(current.map(|disk| self.vote_slot_group_of(disk))).len()
     }
 
     /// The vote slots that are online, and do not count yet.
@@ -126,10 +133,11 @@ impl View {
         away.map(|it| it.disk).filter(|&disk| self.is_online(disk))
     }
 
-    /// Whether one of `disks` has an online vote slot without which the online ones are still enough.
+    /// Whether one of `disks` has an online vote slot without which the online ones are still enough. Stale ones do not count.
     pub fn can_suspend_any(&self, disks: &[DiskId]) -> bool {
         disks.iter().any(|&disk| {
-            self.is_online(disk) && self.keeps_logs(disk) && self.has_ample_logs_without(&[disk])
+            let without = Vec::from_iter(self.stale_vote_slots.iter().copied().chain([disk]));
+            self.is_online(disk) && self.keeps_logs(disk) && self.has_ample_logs_without(&without)
         })
     }
 
@@ -192,6 +200,7 @@ impl View {
         let mut vote_slots = Vec::from_iter(self.vote_slots.iter().filter_map(keep_or_fill));
         vote_slots.extend(newcomers);
         self.vote_slots = vote_slots;
+        self.stale_vote_slots.retain(|disk| voters.contains(disk));
         self.disks.iter_mut().for_each(|(id, disk)| disk.vote = voters.contains(id));
 
         // A vote slot that stays on its disk has moved too, if quorums now count it otherwise.
@@ -335,6 +344,41 @@ mod tests {
             Vec::from_iter(online.map(|it| (it.disk.0, it.changed.0))),
             [(2, 4), (4, 2), (5, 2)]
         );
+    }
+
+    #[test]
+    fn a_suspended_vote_slot_is_stale_until_it_has_been_online_throughout_a_renewal() {
+        let pairs: [&[u16]; 3] = [&[1, 2], &[3, 4], &[5, 6]];
+        let mut record = with_votes(&fixture::first_record(1, 6, &pairs), &[1, 2, 3, 4, 5]);
+        let mut apply = |change: Change| {
+            let mut draft = next(&record);
+            change.apply(&mut draft, &Default::default()).map(|()| record = draft)?;
+            let stale = record.view.stale_vote_slots.iter().map(|it| it.0);
+            Ok::<_, Refusal>((Vec::from_iter(stale), record.epoch()))
+        };
+        let suspend =
+            |disks: &[u16]| Change::SuspendVoteSlots(disks.iter().copied().map(DiskId).collect());
+        let (stale, suspended) = apply(suspend(&[1, 2])).unwrap();
+        assert_eq!(stale, [1, 2]);
+        assert_eq!(apply(Change::VoteSlotsRenewed(suspended)).unwrap().0, [1, 2]);
+        let (_, resumed) = apply(Change::ResumeVoteSlots).unwrap();
+        assert_eq!(apply(Change::VoteSlotsRenewed(suspended)).unwrap().0, [1, 2]);
+        assert_eq!(apply(suspend(&[3])).unwrap().0, [1, 2]);
+        assert!(apply(Change::SetVoteDisks([1, 2, 3].map(DiskId).into())).is_err());
+        apply(suspend(&[2])).unwrap();
+        assert_eq!(apply(Change::VoteSlotsRenewed(resumed)).unwrap().0, [2]);
+        assert!(
+            apply(Change::SetVoteDisks([1, 3, 4, 5, 6].map(DiskId).into())).unwrap().0.is_empty()
+        );
+    }
+
+    #[test]
+    fn a_suspended_vote_slot_stays_away_while_the_others_are_ample() {
+        let pairs: [&[u16]; 3] = [&[1, 2], &[3, 4], &[5, 6]];
+        let mut record = next(&with_votes(&fixture::first_record(1, 6, &pairs), &[1, 2, 3, 4, 5]));
+        Change::SuspendVoteSlots(vec![DiskId(2)]).apply(&mut record, &Default::default()).unwrap();
+        record.move_disk(DiskId(1), DiskState::Offline, DiskEvent::Failed);
+        assert!(record.view.suspended_vote_slots().eq([DiskId(2)]));
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub(crate) enum Opening {
     Probe(DiskId),
     /// To go on as a control connection, for a client whose own are late.
     Detour,
+    /// Like a probe, but before each echo the device takes a write that means nothing. Only from level 7 on.
+    Trial(DiskId),
 }
 
 /// Asks for a data session.
@@ -152,6 +154,11 @@ mod tests {
     #[test]
     fn golden_bytes_of_a_read_of_heads() {
         assert_eq!(codec::encode(&DataRequest::ReadHeads { offset: 1, length: 2 }), [7, 1, 2]);
+    }
+
+    #[test]
+    fn golden_bytes_of_a_trial() {
+        assert_eq!(codec::encode(&Opening::Trial(DiskId(5))), [3, 5]);
     }
 
     #[test]

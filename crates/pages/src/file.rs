@@ -227,7 +227,8 @@ impl DataFile {
     ) -> Result<Vec<PageId>, conclave_storage::Error> {
         let (Some(&first), Some(last)) = (pages.first(), pages.last()) else { return Ok(pages) };
         let (range, extent) = (first.0..last.0 + 1, self.offload.extent_of(first));
-        let found = self.read_offloaded([extent].into(), range.clone(), Priority::Background).await?;
+        let found =
+            self.read_offloaded([extent].into(), range.clone(), Priority::Background).await?;
         let testimony = self.witness.read(range, Priority::Read).await?;
         pages.retain(|&page| {
             let mark = testimony.mark(page);

@@ -50,6 +50,7 @@ impl Registrar {
         }
         let mut known = view.clone();
         known.logs_whole_in = self.membership.view_with_whole_logs().logs_whole_in;
+        known.stale_vote_slots.clear();
         let mut refilling = view.vote_slots();
         refilling.retain(|it| it.online && !known.has_whole_logs(it.disk));
         if refilling.is_empty() {

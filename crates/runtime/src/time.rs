@@ -89,6 +89,8 @@ pub struct ThreadUsage {
     pub waiting: Duration,
     /// For how long all the machine's processors together have had nothing to do.
     pub idle: Duration,
+    /// For each second that those have run lately, for how many the host of this virtual machine has kept them waiting.
+    pub stolen: f64,
     /// Whether one has slept in the middle of a task ever since this was last asked.
     pub is_blocked: bool,
 }

@@ -209,6 +209,14 @@ impl DiskGroup {
         self.node.dropped_writes.set(Some(Arc::new(hook)));
     }
 
+    /// On the control node, `hook` is to write every block of the [witness](crate::WITNESS_FILE) again. It fails only on eviction.
+    pub fn renew_marks_by(
+        &self,
+        hook: impl Fn() -> BoxFuture<'static, Result<(), Error>> + Send + Sync + 'static,
+    ) {
+        self.node.renew_marks.set(Some(Arc::new(hook)));
+    }
+
     /// Each block that [`File::note_loss`] was given, with the name of its file.
     pub fn losses(&self) -> Vec<(String, u64)> {
         self.node.losses.lock().iter().cloned().collect()

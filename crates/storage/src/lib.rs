@@ -68,6 +68,9 @@
 //!     and come back (`reshape::votes`).
 //! 15. **Nothing changes for a member that anybody has seen evicted.** Its request is dropped at the door of the log,
 //!     however long it has waited, and no answer overtakes a record that got in just before (`control::commit`).
+//! 16. **Marks and metadata wait for no vote slot that the logs pass.** They leave out one that is suspended and stale, once every member knows
+//!     that, so 9 holds among the others. Until all are written anew (`control::stale`), it denies no frame of the metadata, and only those of its
+//!     marks count whose version was made since it came online. The control node alone writes both, so no later write has passed such a mark.
 //!
 //! One fault escapes 4: a disk comes back without the writes since the last stamp, and no mirror of it
 //! has kept running. It passes for restarted, but lacks a member's receipt (`mirror::receipts`), and the cluster starts cold.
@@ -115,6 +118,6 @@ pub use import::{DiskWrite, Import};
 pub use metadata::map::{FileMap, Kind, Location, Mirrors, Options, Placement};
 pub use mirror::{IsLastWrite, Outset};
 pub use protocol::{DiskUsage, ResyncProgress, Status};
-pub use register::{Edition, Heard, PART_BYTES, PARTS, Part};
+pub use register::{Edition, Heard, PART_BYTES, PARTS, Part, WITNESS_FILE};
 pub use reshape::{Mistake, NewDisk, Obstacle, Rebalancing, Reshape};
 pub use settings::Settings;

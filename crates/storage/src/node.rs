@@ -28,6 +28,7 @@ const VOTE_SLOT_HOOK_PATIENCE: Duration = Duration::from_secs(30);
 
 type VoteSlotHook = Box<dyn Fn() -> BoxFuture<'static, ()> + Send>;
 type VouchHook = Box<dyn Fn(Arc<FileMap>, Range<u64>) -> BoxFuture<'static, bool> + Send>;
+type RenewalHook = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Error>> + Send + Sync>;
 type LastWriteHook = Box<dyn Fn(&str) -> Option<IsLastWrite> + Send>;
 type DropHook = Arc<dyn Fn(&str, Vec<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
 
@@ -50,6 +51,8 @@ pub(crate) struct Node {
     pub last_writes: Mutex<Option<LastWriteHook>>,
     /// See [`crate::DiskGroup::look_for_dropped_writes`].
     pub dropped_writes: Watched<Option<DropHook>>,
+    /// See [`crate::DiskGroup::renew_marks_by`].
+    pub renew_marks: Watched<Option<RenewalHook>>,
     requests: Mutex<Requests>,
 }
 
@@ -99,6 +102,7 @@ impl Drop for Running {
         self.0.before_a_vote_slot_moves.lock().take();
         self.0.last_writes.lock().take();
         self.0.dropped_writes.update(std::mem::take);
+        self.0.renew_marks.update(std::mem::take);
         self.0.voucher.lock().take();
     }
 }
@@ -130,6 +134,7 @@ impl Node {
             before_a_vote_slot_moves: Mutex::default(),
             last_writes: Mutex::default(),
             dropped_writes: Watched::default(),
+            renew_marks: Watched::default(),
             voucher: Mutex::default(),
             requests: Mutex::default(),
             settings,

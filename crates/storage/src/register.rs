@@ -18,6 +18,9 @@ use crate::error::Error;
 use crate::metadata::sums;
 use crate::{BlockFormat, FileMap, MISSED};
 
+/// The register with the marks of the pages. It has one writer, the control node.
+pub const WITNESS_FILE: &str = "db/witness";
+
 /// The most that a device is trusted to write whole or not at all.
 pub(crate) const SECTOR_BYTES: usize = 512;
 const LABEL_BYTES: usize = 16;
@@ -100,6 +103,17 @@ pub(crate) fn span_of(groups: impl Iterator<Item = u16>) -> usize {
     groups.len()
 }
 
+/// Some blocks, with those parts spoilt whose writer had not reached `epoch`.
+pub(crate) fn parts_since(epoch: Epoch, blocks: &[u8]) -> Bytes {
+    let keep_or_spoil = |sector| {
+        let (label, _): (&[u8; LABEL_BYTES], _) =
+            <[u8]>::split_first_chunk(sector).expect("a whole sector");
+        let version = u64::from_le_bytes(*label.last_chunk().expect("a whole label"));
+        if version / VERSIONS_PER_EPOCH >= epoch.0 { sector } else { &MISSED[..SECTOR_BYTES] }
+    };
+    Vec::from_iter(blocks.chunks(SECTOR_BYTES).map(keep_or_spoil)).concat().into()
+}
+
 /// Encodes and judges the blocks of one register.
 #[derive(Clone, Copy)]
 pub(crate) struct Register<'a> {
@@ -113,6 +127,10 @@ impl<'a> Register<'a> {
     pub fn of(map: &'a FileMap, salt: u32) -> Option<Self> {
         let BlockFormat::Register { tag } = map.options.format else { return None };
         Some(Self { map, tag, seed: map.id.seed(salt) })
+    }
+
+    pub fn holds_marks(&self) -> bool {
+        self.map.holds_marks()
     }
 
     pub fn encode(&self, number: u64, edition: &Edition, into: &mut Vec<u8>) {

@@ -92,6 +92,8 @@ pub(crate) struct DeviceState {
     speed: Option<DeviceSpeed>,
     /// See [`Drive::set_zeroing_rate`].
     zeroing_rate: Option<u64>,
+    /// See [`Drive::limit_writes`], and when the writes so far will have had their time.
+    write_rate: Option<(u64, Instant)>,
     failure: Option<DeviceFailure>,
     /// See [`Drive::hold_question`].
     held_question: Option<(u64, oneshot::Receiver<()>)>,
@@ -112,6 +114,7 @@ impl State {
                 busy_until: Default::default(),
                 speed: None,
                 zeroing_rate: None,
+                write_rate: None,
                 failure: None,
             });
             self.devices.len() - 1
@@ -126,9 +129,17 @@ impl State {
             let bytes = (blocks.end - blocks.start) * BLOCK_SIZE as u64;
             speed.service += Duration::from_secs_f64(bytes as f64 / rate as f64);
         }
+        let mut earliest = self.now;
+        if let (Action::Write { data, .. }, Some((rate, free_at))) =
+            (&operation.action, &mut device.write_rate)
+        {
+            *free_at =
+                self.now.max(*free_at) + Duration::from_secs_f64(data.len() as f64 / *rate as f64);
+            earliest = *free_at;
+        }
         device.operations.insert(serial, operation);
         device.busy_until[queue] = device.busy_until[queue].max(self.now) + speed.service;
-        let time = device.busy_until[queue] + self.draw(speed.latency);
+        let time = device.busy_until[queue].max(earliest) + self.draw(speed.latency);
         self.schedule(time, Event::Completion { device: index, operation: serial });
     }
 
@@ -243,7 +254,7 @@ impl State {
 
     /// Puts a device back to its usual speed, and ends its failure.
     pub(crate) fn repair_device(&mut self, index: usize) {
-        self.devices[index].speed = None;
+        (self.devices[index].speed, self.devices[index].write_rate) = (None, None);
         self.set_device_failure(index, None);
     }
 
@@ -392,12 +403,19 @@ impl Drive {
         self.world.lock().devices[self.index].speed = Some(speed);
     }
 
+    /// Has all its writes share so many bytes a second, in their order. Reads are as quick as ever.
+    pub fn limit_writes(&self, bytes_per_second: u64) {
+        tracing::info!("{:?} writes {bytes_per_second} bytes a second", self.path);
+        self.world.lock().devices[self.index].write_rate =
+            Some((bytes_per_second, Instant::default()));
+    }
+
     pub fn fail(&self, failure: DeviceFailure) {
         tracing::info!("{:?} fails: {failure:?}", self.path);
         self.world.lock().set_device_failure(self.index, Some(failure));
     }
 
-    /// Undoes [`Drive::set_speed`] and [`Drive::fail`].
+    /// Undoes [`Drive::set_speed`], [`Drive::limit_writes`] and [`Drive::fail`].
     pub fn repair(&self) {
         tracing::info!("{:?} is repaired", self.path);
         self.world.lock().repair_device(self.index);

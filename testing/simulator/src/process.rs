@@ -48,6 +48,8 @@ pub(crate) struct ProcessState {
     pub(crate) lag: Duration,
     /// Whether that is because others have the processors.
     is_starved: bool,
+    /// See [`ThreadUsage::stolen`].
+    pub(crate) stolen: f64,
     usage: (Instant, ThreadUsage),
     /// How far its monotonic clock is ahead of the world's.
     pub(crate) clock_lead: Duration,
@@ -89,6 +91,7 @@ impl ProcessState {
             held_back: Vec::new(),
             lag: Duration::ZERO,
             is_starved: false,
+            stolen: 0.0,
             usage: Default::default(),
             clock_lead,
             suspended_at: None,
@@ -114,7 +117,7 @@ impl ProcessState {
             usage.running += running;
             usage.waiting += threads_time - running;
         }
-        ThreadUsage { is_blocked: self.status == Status::Hung, ..*usage }
+        ThreadUsage { is_blocked: self.status == Status::Hung, stolen: self.stolen, ..*usage }
     }
 
     pub(crate) fn holds_back(&self, task: &Task) -> bool {
@@ -305,6 +308,12 @@ impl Process {
         self.announce("is starved");
         let process = &mut self.world.lock().processes[self.index];
         (process.lag, process.is_starved) = (lag, true);
+    }
+
+    /// Has its kernel report that the host of its virtual machine withholds this `share` of its time. That delays nothing by itself.
+    pub fn withhold(&self, share: f64) {
+        self.announce("loses time to its host");
+        self.world.lock().processes[self.index].stolen = share / (1.0 - share);
     }
 
     /// Ends a pause or a hang.

@@ -252,7 +252,7 @@ impl World {
         let mut state = self.lock();
         state.settings.buggify = false;
         state.forced_sites.clear();
-        state.processes.iter_mut().for_each(|process| process.lag = Duration::ZERO);
+        state.processes.iter_mut().for_each(|it| (it.lag, it.stolen) = (Duration::ZERO, 0.0));
         (0..state.devices.len()).for_each(|device| state.repair_device(device));
         drop(state);
         self.processes().iter().for_each(Process::revive);

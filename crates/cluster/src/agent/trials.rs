@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use conclave_disk::DataProbe;
-use conclave_runtime::Task;
+use conclave_runtime::{Bug, Task};
 use conclave_transport::{Purpose, Redialer};
-use conclave_types::DiskId;
+use conclave_types::{DiskId, Level};
 
 use super::Agent;
-use crate::knowledge::FarEnd;
+use crate::knowledge::{BURST_TIME_MAX, FarEnd};
 use crate::record::Token;
 
 const BURST_PATIENCE: Duration = Duration::from_secs(10);
@@ -58,14 +58,20 @@ impl Agent {
     }
 
     async fn try_speed(self: Arc<Self>, disk: DiskId) {
-        let Some(mut probe) = self.probe_for(disk) else { return };
+        let (Some(mut probe), began) = (self.probe_for(disk), self.runtime.now()) else { return };
         loop {
-            let took = probe.time_a_burst(BURST_PATIENCE).await.unwrap_or(BURST_PATIENCE);
+            let mut took = probe.time_a_burst(BURST_PATIENCE).await.unwrap_or(BURST_PATIENCE);
+            let may_write = self.record.get().is_some_and(|it| it.view.level >= Level::V0_7);
+            if took <= BURST_TIME_MAX && may_write && !self.runtime.planted(Bug("TrialsOnlyRead")) {
+                took = probe.time_writes(BURST_TIME_MAX).await.unwrap_or(BURST_PATIENCE);
+            }
             self.know(|knowledge| knowledge.burst_answered(disk, took));
+            let pause = match took <= BURST_TIME_MAX {
+                true => BURST_PAUSE,
+                false => ((self.runtime.now() - began) / 16).clamp(BURST_PAUSE, BURST_PATIENCE),
+            };
             // The members take turns by chance, since they share the disk's link.
-            self.runtime
-                .sleep(BURST_PAUSE.mul_f64(self.runtime.random_in(5..15) as f64 / 10.0))
-                .await;
+            self.runtime.sleep(pause.mul_f64(self.runtime.random_in(5..15) as f64 / 10.0)).await;
         }
     }
 

@@ -32,6 +32,7 @@ pub(crate) use link::Exchange;
 use link::Link;
 use pace::Threads;
 use probation::Probation;
+pub(crate) use proof::BURST_TIME_MAX;
 use relapses::Relapses;
 use tempo::Tempo;
 pub(crate) use trials::FarEnd;
@@ -71,6 +72,8 @@ pub(crate) struct Knowledge {
     pub loads: Loading,
     /// Beyond the last load's end, by as long as the others remember its delays.
     loading_until: Instant,
+    /// The same for reads that may fill its link.
+    reading_until: Instant,
     threads: Threads,
     /// For how long the layers above have waited for nothing but each other.
     pub impasse: Duration,
@@ -167,6 +170,7 @@ impl Knowledge {
             overloaded_until: now,
             loads: Loading::default(),
             loading_until: now,
+            reading_until: now,
             threads: Threads::default(),
             impasse: Duration::ZERO,
             probation: Probation::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use conclave_runtime::{Instant, ThreadUsage};
 
+use crate::evidence::Loss;
 use crate::report::{Losses, Vigour};
 
 /// How far back a measure of pace looks.
@@ -24,6 +25,7 @@ const RECENT: Duration = Duration::from_millis(600);
 const RETRANSMISSION: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(1);
 
 const LOSS_MEMORY: Duration = Duration::from_secs(6);
+const HEAVY_LOSS_MEMORY: Duration = Duration::from_secs(10);
 
 /// With fewer, a node's own link is not what makes the disks late.
 const LOSSES_TO_PEERS_MIN: u32 = 2;
@@ -51,6 +53,19 @@ pub(super) struct Delays {
     /// The last round trip, and the recent ones that are quicker than all since. None that this node
     /// may itself have held up.
     quickest: VecDeque<(Instant, Duration)>,
+    exchanges: u64,
+    /// Of the last [`HEAVY_LOSS_MEMORY`].
+    setbacks: VecDeque<Setback>,
+}
+
+/// An exchange that was very slow.
+#[derive(Clone, Copy, Debug)]
+struct Setback {
+    ended: Instant,
+    number: u64,
+    delay: Duration,
+    /// The one before it was quick. In a queue that is seldom so.
+    is_sudden: bool,
 }
 
 impl Delays {
@@ -59,6 +74,30 @@ impl Delays {
         let is_quick = || self.samples.iter().any(|&(_, it)| it < RETRANSMISSION.start / 5);
         self.losses.extend((RETRANSMISSION.contains(&delay) && is_quick()).then_some(now));
         self.losses.retain(|&ended| now - ended < LOSS_MEMORY);
+        self.exchanges += 1;
+        let least = self.samples.iter().map(|it| it.1).min().unwrap_or(delay);
+        let limit = RETRANSMISSION.start.min(least + RETRANSMISSION.start / 2);
+        if delay >= limit {
+            let is_sudden = self.samples.back().is_some_and(|it| it.1 < limit);
+            let (number, delay) = (self.exchanges, delay.min(HEAVY_LOSS_MEMORY / 8));
+            self.setbacks.push_back(Setback { ended: now, number, delay, is_sudden });
+        }
+        self.setbacks.retain(|it| now - it.ended < HEAVY_LOSS_MEMORY);
+    }
+
+    pub fn loss(&self, now: Instant) -> Loss {
+        let recent = self.setbacks.iter().filter(|it| now - it.ended < HEAVY_LOSS_MEMORY);
+        let time: Duration = recent.clone().map(|it| it.delay).sum();
+        // A link that is polled seldom loses less time by the same share of its packets.
+        let (count, first) = (recent.clone().count() as u64, recent.clone().next());
+        let is_frequent =
+            first.is_some_and(|it| count >= 6 && 3 * count > self.exchanges - it.number);
+        match recent.filter(|it| it.is_sudden).count() {
+            3.. if time >= HEAVY_LOSS_MEMORY / 4 || is_frequent => Loss::Heavy,
+            2.. if time >= HEAVY_LOSS_MEMORY / 12 => Loss::Lingering,
+            _ if time >= HEAVY_LOSS_MEMORY / 32 => Loss::Unclear,
+            _ => Loss::Slight,
+        }
     }
 
     pub fn add(&mut self, now: Instant, delay: Duration) {
@@ -145,6 +184,8 @@ pub(super) struct Threads {
     readings: VecDeque<(Instant, ThreadUsage)>,
     /// The processor time that the machine has left unused in each second.
     spare: VecDeque<(Instant, Duration)>,
+    /// See [`ThreadUsage::stolen`].
+    stolen: VecDeque<(Instant, f64)>,
     /// Counted in the watchdog's own steps, so that a pause of the whole process is no deadlock.
     blocked_for: Duration,
     /// When an ordinary task last ran, and for how long it had waited each time lately.
@@ -166,6 +207,8 @@ impl Threads {
                 .push_back((now, each_second(usage.idle.saturating_sub(old.idle), now - from)));
             self.spare.retain(|&(at, _)| now - at < SPARE_MEMORY);
         }
+        self.stolen.push_back((now, usage.stolen));
+        self.stolen.retain(|&(at, _)| now - at < SPARE_MEMORY);
         self.blocked_for = if usage.is_blocked { self.blocked_for + step } else { Duration::ZERO };
     }
 
@@ -186,6 +229,11 @@ impl Threads {
     pub fn are_idle(&self, now: Instant, step: Duration) -> bool {
         let Vigour { running, waiting, .. } = self.vigour(now, Duration::ZERO, Losses::default());
         running + waiting < IDLE_DEMAND && self.are_brisk(now, step)
+    }
+
+    /// The time that a virtual machine's host has kept from it for each second that it ran, in all of the last few seconds.
+    pub fn stolen(&self) -> f64 {
+        self.stolen.iter().map(|it| it.1).reduce(f64::min).unwrap_or_default()
     }
 
     pub fn vigour(&self, now: Instant, vote_delay: Duration, losses: Losses) -> Vigour {

@@ -2,7 +2,7 @@
 //!
 //! If the load was at fault after all, the next hub would be slow in its turn. So each such eviction
 //! is followed by a rest, and repeated ones by ever longer rests. Meanwhile that node stays out, and nobody else
-//! is evicted for slowness unless it has stayed slow without any work.
+//! is evicted for slowness unless it has stayed slow without any work. A hub that starves is excused only by one that starved too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -155,11 +155,17 @@ impl Probation {
                 .any(|it| !it.contact.closed && !self.spells.contains_key(&it.member_info.token))
         };
         let may_be_the_load = rest.is_some_and(has_recovered);
+        // Those that were late say nothing about a hub that lacks processors.
+        let was_starved =
+            rest.is_some_and(|it| it.nodes.values().any(|it| *it == Slowness::Starved));
         for node in nodes {
             let spell = self.spells.get(&node.member_info.token);
             let limp = spell.map(|it| Limp { slowness: it.slowness, lasted: it.last - it.first });
             node.limp = if is_member(node) {
-                let is_excused = may_be_the_load || self.may_be_the_recovery(node, settings);
+                let starves_all = node.report.as_ref().is_some_and(|it| it.pivotal)
+                    && limp.is_some_and(|it| it.slowness == Slowness::Starved);
+                let is_excused = may_be_the_load && (was_starved || !starves_all)
+                    || self.may_be_the_recovery(node, settings);
                 limp.filter(|limp| limp.slowness == Slowness::Stuck || !is_excused)
             } else {
                 let rest = rest.and_then(|rest| rest.nodes.get(&node.member_info.member.node));

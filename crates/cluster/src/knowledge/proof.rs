@@ -10,19 +10,22 @@ use super::{DiskWatch, FarEnd, Knowledge};
 use crate::Disk;
 use crate::record::Record;
 
-/// A burst of echoes must be back within this, which takes a little over 1 MB a second.
-const BURST_TIME_MAX: Duration = Duration::from_millis(400);
+/// A burst of echoes must be back within this, and so must one of writes. That takes a little over 1 MB a second.
+pub(crate) const BURST_TIME_MAX: Duration = Duration::from_millis(400);
 const PROOF_LASTS: Duration = Duration::from_secs(3);
 
-/// The network may be slow for all, and a mirror that is away is a risk too. So after this long it is tried anyway.
+/// The network may be slow for all, and a mirror that is away is a risk too. So after this long it is tried anyway,
+/// and twice as late each time that it has failed again.
 const WAIVED_AFTER: Duration = Duration::from_secs(60);
+const WAIVER_DOUBLINGS: u8 = 4;
 
 impl Knowledge {
     fn owes_a_proof(&self, disk: &Disk, watch: &DiskWatch) -> bool {
         !disk.in_group()
             && disk.failures > 0
             && watch.shown.is_some_and(|shown| shown.boot == disk.boot)
-            && self.now - watch.changed_at < WAIVED_AFTER
+            && self.now - watch.changed_at
+                < WAIVED_AFTER * (1 << WAIVER_DOUBLINGS.min(disk.failures - 1))
     }
 
     pub(super) fn speeds_to_try(&self, record: &Record) -> Vec<FarEnd> {

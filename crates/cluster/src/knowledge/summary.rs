@@ -18,6 +18,9 @@ use crate::{EpochSummary, Settings, Slowness};
 /// No site is so far away.
 const LATE_FOR_ALL: Duration = Duration::from_millis(400);
 
+/// All wait for what its host keeps from a pivotal member, so that counts so many times. It is then starved if it loses 60% of its time.
+const THEFT_FROM_A_PIVOT: f64 = 2.0;
+
 impl Knowledge {
     /// The next heartbeat. A node has nothing to say until it has read a record.
     pub fn report(&mut self) -> Option<Report> {
@@ -43,11 +46,15 @@ impl Knowledge {
             && self.admitted_at.is_none_or(|at| self.now - at < self.settings.opening_patience);
         let mut vigour = self.threads.vigour(self.now, self.by_vote_majority(delay), losses);
         vigour.is_stuck |= self.is_at_an_impasse();
+        let weight = if self.is_pivotal { THEFT_FROM_A_PIVOT } else { 1.0 };
+        vigour.waiting += vigour.running.mul_f64(self.threads.stolen() * weight);
         if Arc::strong_count(&self.loads.0) > 1 {
             self.loading_until = self.now + self.settings.node_timeout;
         }
         let mut slow_nodes = self.slow_nodes.clone();
-        if self.now < self.loading_until && record.view.level >= Level::V0_6 {
+        let is_excused =
+            self.now < self.loading_until && !self.is_pivotal || self.now < self.reading_until;
+        if is_excused && record.view.level >= Level::V0_6 {
             slow_nodes.insert(self.node, Slowness::Loading);
         }
         Some(Report {
@@ -75,6 +82,10 @@ impl Knowledge {
             disks: disks.map(|id| (*id, self.disk_contact(&self.disks[id]))).collect(),
             timings: self.timings.clone(),
         })
+    }
+
+    pub fn note_heavy_reads(&mut self) {
+        self.reading_until = self.now + self.settings.node_timeout;
     }
 
     /// The newest record, and what there is to judge it by.
@@ -374,6 +385,7 @@ impl Knowledge {
                     .min(reached_for)
                     .saturating_sub(watch.link.allowance),
                 straggles: self.is_alone_in_lateness(watch) && !contact.path.works(),
+                loss: self.loss(watch),
                 is_unproven: record
                     .view
                     .disks

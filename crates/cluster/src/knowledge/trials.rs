@@ -10,6 +10,7 @@ use conclave_types::{DiskId, Member};
 
 use super::{DiskWatch, Exchange, Knowledge, Life, Link};
 use crate::Settings;
+use crate::evidence::Loss;
 use crate::record::{Record, Token};
 use crate::report::{Contact, Flow, PathHealth, Report};
 
@@ -60,6 +61,8 @@ pub(super) struct Trial {
     quick_since: Option<Instant>,
     slow: Streak,
     strained: Streak,
+    /// Of those that were not [`SWIFT`].
+    hindered: Streak,
     /// See [`Knowledge::may_choke`].
     brief_until: Instant,
 }
@@ -110,6 +113,7 @@ impl Trial {
         let exchange = Exchange { asked, ended: now };
         self.slow.add(exchange, settings.suspicion);
         self.strained.add(exchange, STRAIN);
+        self.hindered.add(exchange, SWIFT);
         self.last_answer = Some(exchange);
     }
 }
@@ -182,7 +186,8 @@ impl Knowledge {
                 // Late heartbeats take longer to vouch for its mirrors than the trial that is under way.
                 return disk.in_group() && watch.trial.is_some() && self.blocks_pass_the_queue();
             }
-            tries_all && disk.in_group() || !self.lag(watch).is_zero()
+            let is_lossy = watch.link.delays.loss(self.now) >= Loss::Lingering;
+            (tries_all || is_lossy) && disk.in_group() || !self.lag(watch).is_zero()
         });
         disks.map(|(&id, _)| FarEnd::Disk(id)).collect()
     }
@@ -234,6 +239,11 @@ impl Knowledge {
         now < trial.brief_until
     }
 
+    /// Short probes pass a link that no block does. So they do not show that a member which fares worse is itself at fault.
+    fn can_vouch(&self, trial: &Trial) -> bool {
+        self.now >= trial.brief_until
+    }
+
     pub fn probe_sent(&mut self, end: FarEnd) {
         let now = self.now;
         if let Some(trial) = self.trial(end) {
@@ -268,6 +278,18 @@ impl Knowledge {
         let trial = self.disks.get(&disk).and_then(|watch| watch.trial.as_ref());
         let trial = trial.filter(|_| !self.is_overloaded());
         trial.map(|trial| trial.clear_for(self.now)).unwrap_or_default()
+    }
+
+    /// It is heavy only if blocks meet it too.
+    pub(super) fn loss(&self, watch: &DiskWatch) -> Loss {
+        let is_hindered =
+            |it: &Trial| it.hindered.last_ended.is_some_and(|at| self.now - at < DOUBT);
+        let most = if watch.trial.as_ref().is_some_and(is_hindered) {
+            Loss::Heavy
+        } else {
+            Loss::Lingering
+        };
+        watch.link.delays.loss(self.now).min(most)
     }
 
     pub fn data_path_works(&self, disk: DiskId) -> bool {
@@ -318,7 +340,11 @@ impl Knowledge {
             }
             _ if !strained_for.is_zero() => Flow::Strained,
             None => Flow::Untried,
-            Some(last) if last.ended - last.asked < SWIFT && !was_strained => Flow::Quick,
+            Some(last)
+                if last.ended - last.asked < SWIFT && !was_strained && self.can_vouch(trial) =>
+            {
+                Flow::Quick
+            }
             Some(_) => Flow::Fair,
         }
     }
@@ -367,7 +393,9 @@ impl Knowledge {
             None if waited >= suspicion => PathHealth::Unanswered,
             None => PathHealth::Untried,
             Some(_) if slow_for >= suspicion || trial.slow.since.is_some() => PathHealth::Late,
-            Some(_) if trial.clear_for(self.now) >= CLEAR_AFTER => PathHealth::Clear,
+            Some(_) if trial.clear_for(self.now) >= CLEAR_AFTER && self.can_vouch(trial) => {
+                PathHealth::Clear
+            }
             Some(_) => PathHealth::Passable,
         }
     }

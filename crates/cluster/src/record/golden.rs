@@ -72,14 +72,15 @@ fn what_level_6_adds_keeps_its_bytes() {
 }
 
 #[test]
-fn format_9_adds_one_number_and_one_event() {
+fn format_9_adds_a_number_a_set_and_two_events() {
     let (mut record, mut golden) = (full_record(), bytes_of(include_str!("format-8.hex")));
     (record.view.level, record.view.logs_whole_in) = (Level::V0_7, Epoch(300));
     golden[..2].copy_from_slice(&[9, 7]);
-    golden.extend([0xac, 0x02]);
+    record.view.stale_vote_slots.insert(DiskId(3));
+    golden.extend([0xac, 0x02, 1, 3]);
     assert_eq!(hex::encode(record.encode()), hex::encode(&golden));
     assert_eq!(Record::decode(&golden).unwrap(), record);
-    assert_eq!(codec::encode(&Event::LogsWhole), [14]);
+    assert_eq!(codec::encode(&(Event::LogsWhole, DiskEvent::VoteSlotRenewed)), [14, 15]);
 }
 
 /// Release 0.1 wrote these, with two instances and four disks, of which disk 4 had died.

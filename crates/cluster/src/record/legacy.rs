@@ -142,7 +142,8 @@ convert! {
         disks: map_values(old.disks, Disk::from),
         zones: Default::default(),
         vote_slots: Vec::new(),
-        logs_whole_in: Epoch(0)
+        logs_whole_in: Epoch(0),
+        stale_vote_slots: Default::default()
     },
     |new| {
         disks: map_values(new.disks, LegacyDisk::from),

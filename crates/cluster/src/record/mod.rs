@@ -1,6 +1,6 @@
 //! The epoch record: the one value that the vote disks decide, and that every disk enforces.
 //!
-//! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`] and [`View::logs_whole_in`] in the common encoding.
+//! On disk it is one byte, [`FORMAT_VERSION`], and then the [`Record`], [`View::logs_whole_in`] and [`View::stale_vote_slots`] in the common encoding.
 
 #[cfg(test)]
 mod golden;
@@ -115,6 +115,7 @@ impl Record {
             zones: Default::default(),
             vote_slots: Vec::new(),
             logs_whole_in: Epoch(0),
+            stale_vote_slots: BTreeSet::new(),
             removed_disks: BTreeSet::new(),
             mirror_sets: Vec::new(),
             storage_root: Bytes::new(),
@@ -145,7 +146,9 @@ impl Record {
         Bytes::from(match self.view.level {
             Level::LEGACY => codec::encode(&(format, LegacyRecord::from(self.clone()))),
             level if level < Level::V0_7 => codec::encode(&(format, self)),
-            _ => codec::encode(&(format, self, self.view.logs_whole_in)),
+            _ => {
+                codec::encode(&(format, self, self.view.logs_whole_in, &self.view.stale_vote_slots))
+            }
         })
     }
 
@@ -155,10 +158,12 @@ impl Record {
             match Level::of_record(bytes).filter(|&level| format_at(level) == Some(format)) {
                 Some(Level::LEGACY) => codec::decode::<LegacyRecord>(rest).map(Self::from),
                 Some(level) if level < Level::V0_7 => codec::decode(rest),
-                Some(_) => codec::decode(rest).map(|(record, logs_whole_in): (Self, _)| Self {
-                    view: View { logs_whole_in, ..record.view },
-                    ..record
-                }),
+                Some(_) => codec::decode(rest).map(
+                    |(record, logs_whole_in, stale_vote_slots): (Self, _, _)| Self {
+                        view: View { logs_whole_in, stale_vote_slots, ..record.view },
+                        ..record
+                    },
+                ),
                 None => return Err(Error::UnknownFormat(format)),
             };
         decoded.map_err(Error::DamagedRecord)
@@ -298,10 +303,11 @@ impl Record {
         let epoch = self.epoch();
         self.view.disks.get_mut(&disk).expect("a disk of this record").enter(state, epoch);
         if !matches!(event, DiskEvent::Reopened | DiskEvent::RestartedInVoteSlot) {
-            if state != DiskState::Online && self.view.has_online_vote_slot(disk) {
+            let leaves = state != DiskState::Online && self.view.has_online_vote_slot(disk);
+            self.view.set_vote_slot_online(disk, state == DiskState::Online);
+            if leaves && !self.view.has_ample_logs_without(&[]) {
                 self.resume_vote_slots();
             }
-            self.view.set_vote_slot_online(disk, state == DiskState::Online);
         }
         let entry = self.view.disks.get_mut(&disk).expect("it was just found");
         match event {
@@ -334,6 +340,7 @@ impl Record {
             "invariant 7: the control node keeps its role while it is a member"
         );
         assert!(view.each_vote_disk_has_one_vote_slot(), "invariant 13");
+        assert!(view.stale_vote_slots.iter().all(|it| view.disks[it].vote), "invariant 16");
         assert!(
             view.level >= base.view.level || !base.formatted,
             "invariant 14: a database's level never falls"

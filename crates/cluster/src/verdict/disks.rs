@@ -5,7 +5,7 @@ use std::time::Duration;
 use conclave_disk::Stamp;
 use conclave_types::DiskId;
 
-use crate::evidence::{Condition, DiskEvidence, NodeEvidence, Shown, Sighting};
+use crate::evidence::{Condition, DiskEvidence, Loss, NodeEvidence, Shown, Sighting};
 use crate::record::Record;
 use crate::report::PathHealth;
 use crate::view::majority;
@@ -65,7 +65,8 @@ pub(super) fn review(
                 .unfenced(id)
                 .or_else(|| review.went_with_a_pivot(base, id))
                 .or_else(|| review.stalled(id))
-                .or_else(|| review.takes_no_blocks(id)),
+                .or_else(|| review.takes_no_blocks(id))
+                .or_else(|| review.loses_packets(id)),
             Some(condition) if all_heard && knows_stamps_before(base, evidence, id) => {
                 review.restarted(id, disk, condition)
             }
@@ -250,6 +251,32 @@ impl Review<'_> {
         .then_some((DiskState::Offline, DiskEvent::Failed))
     }
 
+    /// Every stamp and mark waits for it through the network's timeouts. So may all the disks of a site, once its instances have gone.
+    fn loses_packets(&self, id: DiskId) -> Outcome {
+        let finds_it_so = |node: &&NodeEvidence| {
+            let contact = node.disk(id);
+            contact.lossy || !contact.prompt || contact.delay >= self.settings.beat_period
+        };
+        (self.evidence.sighting(id).loss == Loss::Heavy
+            && self.members.iter().all(finds_it_so)
+            && !self.members.iter().any(|node| self.mirrors(id).any(|it| node.disk(it).lossy))
+            && self.is_covered_without_losses(id)
+            && self.has_unchanged_mirrors(id))
+        .then_some((DiskState::Offline, DiskEvent::Failed))
+    }
+
+    /// Whether the judge has sound links to most vote disks, and to enough disks to stand in for `id`.
+    fn is_covered_without_losses(&self, id: DiskId) -> bool {
+        let is_sound = |disk| {
+            let Sighting { contact, loss, .. } = self.evidence.sighting(disk);
+            contact.prompt && !contact.lossy && loss == Loss::Slight
+        };
+        let is_online = |disk: &DiskId| self.view.is_online(*disk) && is_sound(*disk);
+        self.view.vote_disks().filter(is_online).count() >= self.view.vote_majority()
+            && self.mirrors(id).all(|mirror| is_online(&mirror))
+            && self.view.is_covered(id, is_sound)
+    }
+
     fn shown(&self, id: DiskId) -> Shown {
         self.evidence.present(id).unwrap_or_default()
     }
@@ -262,6 +289,8 @@ impl Review<'_> {
     fn returned(&self, id: DiskId, disk: &Disk, condition: Condition) -> Outcome {
         if self.shown(id).stalled_for >= self.settings.suspicion
             || self.evidence.sighting(id).straggles
+            || self.evidence.sighting(id).loss >= Loss::Lingering
+                && self.is_covered_without_losses(id)
             || self.has_shrunk(id, disk)
         {
             return None;

@@ -1,13 +1,14 @@
 //! Who stays, who goes and who comes in.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use conclave_types::{DiskId, Level, Member};
 
 use super::disks::awaits_cold_start;
 use super::rules::{Detector, RULES, Rule};
-use crate::evidence::{Evidence, Limp, NodeEvidence};
+use crate::evidence::{DiskEvidence, Evidence, Limp, Loss, NodeEvidence};
 use crate::record::{FORMATTER, Record};
 use crate::report::{Contact, Flow, PathHealth};
 use crate::view::majority;
@@ -44,7 +45,8 @@ pub(super) fn call_roll<'a>(
     evidence: &'a Evidence,
     settings: &Settings,
 ) -> Roll<'a> {
-    let court = Court { base, evidence, settings };
+    let court =
+        Court { base, evidence, settings, losses: lossy_zones(&base.view, &evidence.disks) };
     let (members, newcomers): (Vec<_>, Vec<_>) =
         evidence.nodes.iter().partition(|node| base.member_with(node.member_info.token).is_some());
     let able = members.iter().filter(|node| court.could_work_alone(node));
@@ -152,6 +154,25 @@ pub(super) struct Court<'a> {
     base: &'a Record,
     evidence: &'a Evidence,
     settings: &'a Settings,
+    /// See [`lossy_zones`].
+    losses: BTreeMap<u16, Loss>,
+}
+
+/// The worst loss in each zone to most of whose data the judge loses packets, while it loses none to most of the vote disks.
+fn lossy_zones(view: &View, disks: &DiskEvidence) -> BTreeMap<u16, Loss> {
+    let loss = |disk| disks.sighting(disk).loss;
+    let is_sound =
+        |disk: &DiskId| disks.sighting(*disk).contact.prompt && loss(*disk) == Loss::Slight;
+    if view.zones.is_empty() || view.vote_disks().filter(is_sound).count() < view.vote_majority() {
+        return BTreeMap::new();
+    }
+    let worst = |zone| {
+        let losses = Vec::from_iter(view.data_disks_in(zone).map(loss));
+        let count = losses.iter().filter(|it| **it >= Loss::Lingering).count();
+        Some((zone, losses.iter().copied().max().filter(|_| count >= majority(losses.len()))?))
+    };
+    let zones = BTreeSet::from_iter(view.disks.keys().map(|disk| view.zone_of(*disk)));
+    zones.into_iter().filter_map(worst).collect()
 }
 
 impl Court<'_> {
@@ -176,11 +197,20 @@ impl Court<'_> {
     /// The longer of the silences that the two ends of a link report, or what its mesh counts for.
     fn silence_between(&self, a: &NodeEvidence, b: &NodeEvidence, all_keep_up: bool) -> Duration {
         let of_mesh = match mesh_between(a, b) {
+            _ if self.is_across_a_lossy_link(a, b) => self.settings.node_timeout,
             Flow::Clogged if all_keep_up => self.settings.node_timeout,
             Flow::Strained if all_keep_up => self.settings.suspicion,
             _ => Duration::ZERO,
         };
         self.believed(a.peer(b).silence.max(b.peer(a).silence).max(of_mesh))
+    }
+
+    /// A link between sites that loses many packets is worse than one that is cut, so it counts as that.
+    fn is_across_a_lossy_link(&self, a: &NodeEvidence, b: &NodeEvidence) -> bool {
+        let zones = [a, b].map(|it| self.base.view.zones.of_node(it.member_info.member.node));
+        zones[0] != zones[1]
+            && (a.peer(b).lossy || b.peer(a).lossy)
+            && zones.iter().any(|zone| self.losses.get(zone) == Some(&Loss::Heavy))
     }
 
     /// Whether a node has fallen silent everywhere, and only after any link that has timed out. It
@@ -470,7 +500,11 @@ impl Court<'_> {
                 member.member_info.member.node != node.member_info.member.node
             };
             // A sick cluster is better than none.
-            let is_well = node.limp.is_none() && !node.is_resting && self.has_paths(node, members);
+            let zone = self.base.view.zones.of_node(node.member_info.member.node);
+            let is_well = node.limp.is_none()
+                && !self.losses.contains_key(&zone)
+                && !node.is_resting
+                && self.has_paths(node, members);
             self.is_fit(node)
                 && (is_well || members.is_empty())
                 && (members.is_empty() || self.has_seen_the_disks_of(node))

@@ -3,7 +3,7 @@
 //!
 //! A node is slow only beside the others. When all are equally slow nobody is, and a node that is
 //! merely busy is not: its heartbeats have a thread of their own, and it gets the processors it asks for.
-//! They do share its link with its own traffic, so that is allowed for, and most of all for a bulk load.
+//! They do share its link with its own traffic, so that is allowed for, and most of all for a bulk load or heavy reads.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ const HARD_WORK: Duration = Duration::from_secs(1);
 
 /// How many times later than others `node` may be.
 pub(super) fn tolerance_for(node: &NodeEvidence) -> u32 {
-    let is_loading = node.report.as_ref().is_some_and(|it| it.is_loading() && !it.pivotal);
+    let is_loading = node.report.as_ref().is_some_and(|it| it.is_loading());
     if is_loading { CRAWL } else { 1 }
 }
 

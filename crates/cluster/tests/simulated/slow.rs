@@ -188,6 +188,90 @@ fn a_node_at_work_may_fill_its_own_link_but_goes_if_every_answer_is_late() {
     });
 }
 
+/// Its heartbeats are as quick as ever. A bystander that has just gone for being late, and is well again, is no excuse.
+#[test]
+fn a_hub_goes_if_its_host_withholds_most_of_its_time_and_those_of_the_others_do_not() {
+    simulate(0..5, |world| async move {
+        let cluster = start(&world, Shape::new(4, 4)).await;
+        let (epoch, hub) = (settle_in(&cluster).await, cluster.node(1));
+        let (own, others, is_pivotal, goes) = [
+            (0.64, 0.04, true, true),
+            (0.64, 0.04, true, true),
+            (0.64, 0.04, false, false),
+            (0.35, 0.04, true, false),
+            (0.64, 0.5, true, false),
+        ][world.seed() as usize % 5];
+        cluster.nodes().iter().for_each(|it| it.withhold(others));
+        hub.overload(Duration::from_micros(100));
+        cluster.nodes()[1..]
+            .iter()
+            .filter(|_| others > 0.1)
+            .take(2)
+            .for_each(|it| it.overload(Duration::from_micros(100)));
+        hub.withhold(own);
+        world.sleep(seconds(6)).await;
+        if world.seed() % 5 == 1 {
+            let evicted = async { membership(&cluster, 4).evicted().await };
+            during(Limp::Delay(30).afflict(&cluster, cluster.node(4)), evicted).await;
+            world.repair_network();
+        }
+        let life = membership(&cluster, 1);
+        life.set_pivotal(is_pivotal);
+        let patience = seconds(if goes { 2 } else { 15 });
+        assert_eq!(world.runtime().timeout(patience, life.evicted()).await.is_ok(), goes);
+        world.sleep(millis(200)).await;
+        let starved = (1, Reason::Slow(Slowness::Starved));
+        assert_eq!(evictions_after(&cluster, epoch).contains(&starved), goes);
+    });
+}
+
+#[test]
+fn a_hub_whose_own_reads_fill_its_link_stays_unless_it_crawls() {
+    simulate(0..4, |world| async move {
+        let cluster = start(&world, Shape::new(3, 4)).await;
+        let (epoch, hub) = (settle_in(&cluster).await, membership(&cluster, 2));
+        let crawls = world.seed() % 2 == 1;
+        hub.set_pivotal(true);
+        let course = async {
+            for _ in 0..40 {
+                hub.note_heavy_reads();
+                world.sleep(millis(250)).await;
+            }
+            assert_eq!(evictions_after(&cluster, epoch).is_empty(), !crawls);
+            world.within(seconds(5), cluster.members([1, 3])).await;
+        };
+        let limp = Limp::Delay(if crawls { 200 } else { 30 });
+        during(limp.afflict(&cluster, cluster.node(2)), course).await;
+    });
+}
+
+#[test]
+fn a_disk_that_loses_many_packets_goes_and_stays_out_unless_its_mirror_does_too() {
+    simulate(0..9, |world| async move {
+        let cluster = start(&world, Shape::new(3, 6)).await;
+        let epoch = settle_in(&cluster).await;
+        let pair =
+            membership(&cluster, 1).view().mirror_sets[world.seed() as usize / 3 % 3].clone();
+        let (count, loss, goes) =
+            [(1, 0.25, true), (1, 0.01, false), (2, 0.1, false)][world.seed() as usize % 3];
+        for (node, disk) in
+            cluster.nodes().iter().flat_map(|it| pair[..count].iter().map(move |disk| (it, disk)))
+        {
+            let quality = LinkQuality { delay: millis(0)..millis(1), loss };
+            world.set_link_quality(node, &cluster.disk(disk.0), quality.clone());
+            world.set_link_quality(&cluster.disk(disk.0), node, quality);
+        }
+        world.sleep(seconds(20)).await;
+        for _ in 0..40 {
+            let view = membership(&cluster, 1).view();
+            assert_eq!(pair.iter().any(|it| !view.disks[it].in_group()), goes);
+            world.sleep(seconds(1)).await;
+        }
+        assert_eq!(evictions_after(&cluster, epoch), []);
+        world.heal_and_demand(seconds(20), cluster.whole()).await;
+    });
+}
+
 #[test]
 fn a_long_recovery_excuses_only_a_link_that_is_somewhat_late() {
     simulate(0..LIMPS.len() as u64, |world| async move {

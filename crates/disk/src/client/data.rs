@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ struct Inner {
     boot: BootId,
     paths: [Pipeline<DataRequest>; Priority::ALL.len()],
     tasks: Mutex<Vec<Task<()>>>,
+    bytes_read: AtomicU64,
 }
 
 impl DataClient {
@@ -62,7 +64,13 @@ impl DataClient {
             let runtime = if priority == Priority::Redo { &runtime.urgent() } else { runtime };
             runtime.spawn_owned(serve(dialer, hello, path, others))
         });
-        Self(Arc::new(Inner { disk, boot, paths, tasks: Mutex::new(tasks.into()) }))
+        Self(Arc::new(Inner {
+            disk,
+            boot,
+            paths,
+            tasks: Mutex::new(tasks.into()),
+            bytes_read: AtomicU64::new(0),
+        }))
     }
 
     pub fn disk(&self) -> DiskId {
@@ -76,6 +84,7 @@ impl DataClient {
     /// Reads at most [`TRANSFER_MAX`] bytes. They share their memory with other answers, so copy
     /// what is kept for long.
     pub fn read(&self, offset: u64, length: usize, priority: Priority) -> Pending<Bytes> {
+        self.0.bytes_read.fetch_add(length as u64, Relaxed);
         let request = DataRequest::Read { offset, length: length as u64 };
         self.path(priority).submit(request, Bytes::new(), Ok)
     }
@@ -179,6 +188,11 @@ impl DataClient {
 
     pub fn longest_wait_of(&self, priority: Priority) -> Duration {
         self.path(priority).longest_wait()
+    }
+
+    /// How much has been asked for since the last call.
+    pub fn take_bytes_read(&self) -> u64 {
+        self.0.bytes_read.swap(0, Relaxed)
     }
 
     /// How many requests of this priority have yet to be answered.

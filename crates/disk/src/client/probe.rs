@@ -72,6 +72,27 @@ impl DataProbe {
         Ok(runtime.now() - began)
     }
 
+    /// Has the device take half a megabyte in a few durable writes, which do not cross the network, and returns how long that took.
+    /// It asks for no more once `patience` has run out. It needs level 7.
+    pub async fn time_writes(&mut self, patience: Duration) -> Result<Duration, Error> {
+        const WRITES: usize = 3;
+        let (opening, runtime) = (Opening::Trial(self.dialer.disk), self.dialer.runtime.clone());
+        let greet = move |mut connection: Connection| async move {
+            connection.writer.send(&opening).await.map(|()| connection)
+        };
+        let mut connection = self.dialer.dial_and(greet).await?;
+        let began = runtime.now();
+        let writes = async {
+            for _ in 0..WRITES {
+                connection.writer.send(&()).await?;
+                connection.reader.receive::<()>().await?;
+            }
+            Ok::<_, conclave_transport::Error>(())
+        };
+        runtime.timeout(patience, writes).await.or(Err(Error::Silent))??;
+        Ok(runtime.now() - began)
+    }
+
     async fn sound_anew(&mut self) -> Result<(), Error> {
         let opening = Opening::Probe(self.dialer.disk);
         let greet = move |mut connection: Connection| async move {

@@ -44,6 +44,8 @@ pub(super) struct DataPath {
     gate: Gate,
     pulse: Arc<Pulse>,
     written: Written,
+    /// Trials take turns, and so leave the other slots of the doublewrite to the members.
+    trial: tokio::sync::Mutex<()>,
     /// The free places in the device's queue, for each priority.
     places: [Arc<Semaphore>; Priority::ALL.len()],
 }
@@ -59,8 +61,8 @@ impl DataPath {
         pulse: Arc<Pulse>,
     ) -> Self {
         let places = Priority::ALL.map(|it| Arc::new(Semaphore::new(settings.depth(it) as usize)));
-        let written = Written::default();
-        Self { runtime, settings, label, device, doublewrite, gate, pulse, written, places }
+        let (written, trial) = Default::default();
+        Self { runtime, settings, label, device, doublewrite, gate, pulse, written, trial, places }
     }
 
     pub async fn serve(
@@ -72,7 +74,10 @@ impl DataPath {
         let hello = match opening.await.map_err(io::Error::from)?? {
             Opening::Session(hello) => hello,
             Opening::Probe(disk) if disk == self.label.disk => match connection.echo().await? {},
-            Opening::Probe(_) => return Ok(()),
+            Opening::Trial(disk) if disk == self.label.disk => {
+                return self.try_writes(connection).await;
+            }
+            Opening::Probe(_) | Opening::Trial(_) => return Ok(()),
             Opening::Detour => return control.serve(connection).await,
         };
         let started = if hello.disk == self.label.disk {
@@ -99,6 +104,27 @@ impl DataPath {
         session.admission.end();
         session.outbox.close();
         result
+    }
+
+    /// It takes no membership, since it touches no block. It hangs up on an error.
+    async fn try_writes(
+        &self,
+        mut connection: Connection,
+    ) -> Result<(), conclave_transport::Error> {
+        loop {
+            connection.reader.receive::<()>().await?;
+            let turn = self.runtime.timeout(HANDSHAKE_TIME_MAX, self.trial.lock()).await;
+            let turn = turn.map_err(io::Error::from)?;
+            self.pulse.glance().await.inspect_err(|it| drop(self.gate.device_failed(it, true)))?;
+            if let Some(error) =
+                self.doublewrite.scribble().await.err().filter(may_have_lost_writes)
+            {
+                self.gate.device_failed(&error, true);
+                return Err(error.into());
+            }
+            drop(turn);
+            connection.writer.send(&()).await?;
+        }
     }
 
     fn check_range(&self, offset: u64, length: u64) -> Result<(), Error> {

@@ -101,10 +101,23 @@ impl Doublewrite {
         if self.runtime.planted(Bug("NoDoublewrite")) {
             return None;
         }
-        let turn = self.turns.acquire().await.expect("it is never closed");
+        let turn = self.take_turn().await;
+        Some(Slot { turn, record: encode(self.seed, batch), batch: batch.clone() })
+    }
+
+    async fn take_turn(&self) -> Turn<'_> {
+        let permit = self.turns.acquire().await.expect("it is never closed");
         let number = self.free.lock().pop().expect("there is a slot for each turn");
-        let (record, batch) = (encode(self.seed, batch), batch.clone());
-        Some(Slot { doublewrite: self, number, batch, record, _turn: turn })
+        Turn { doublewrite: self, number, _permit: permit }
+    }
+
+    /// For a trial of the device: fills a slot with what is no record, unless that has an unfinished one.
+    pub async fn scribble(&self) -> io::Result<()> {
+        let turn = self.take_turn().await;
+        if self.unfinished.lock()[turn.number].is_some() {
+            return Ok(());
+        }
+        self.write_slot(turn.number, vec![0xa5; SLOT_BYTES].into()).await
     }
 
     /// The blocks among `bytes` that count as written, and may not be in their places. Ask before reading those.
@@ -150,13 +163,17 @@ impl Doublewrite {
     }
 }
 
-/// One batch's turn at a slot.
-pub(super) struct Slot<'a> {
+struct Turn<'a> {
     doublewrite: &'a Doublewrite,
     number: usize,
+    _permit: SemaphorePermit<'a>,
+}
+
+/// One batch's turn at a slot.
+pub(super) struct Slot<'a> {
+    turn: Turn<'a>,
     batch: Batch,
     record: Bytes,
-    _turn: SemaphorePermit<'a>,
 }
 
 impl Slot<'_> {
@@ -167,22 +184,23 @@ impl Slot<'_> {
 
     /// Keeps the record for as long as `in_place` takes to make the blocks durable.
     pub async fn cover(self, in_place: impl Future<Output = io::Result<()>>) -> io::Result<()> {
-        let (doublewrite, mut is_recorded) = (self.doublewrite, false);
+        let (doublewrite, number, mut is_recorded) =
+            (self.turn.doublewrite, self.turn.number, false);
         doublewrite.finish_all().await?;
         let steps = async {
-            doublewrite.write_slot(self.number, self.record.clone()).await?;
+            doublewrite.write_slot(number, self.record.clone()).await?;
             is_recorded = true;
             in_place.await?;
-            doublewrite.erase(self.number).await
+            doublewrite.erase(number).await
         };
         steps.await.inspect_err(|_| {
             let unfinished = Unfinished { batch: self.batch.clone(), is_recorded };
-            doublewrite.unfinished.lock()[self.number] = Some(unfinished);
+            doublewrite.unfinished.lock()[number] = Some(unfinished);
         })
     }
 }
 
-impl Drop for Slot<'_> {
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.doublewrite.free.lock().push(self.number);
     }

@@ -153,8 +153,7 @@ fn no_vote_leaves_a_site_that_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "commits crawl")]
-fn known_issue_a_site_is_given_up_if_its_link_loses_a_quarter_of_the_packets() {
+fn a_site_is_given_up_if_its_link_loses_a_quarter_of_the_packets() {
     simulate(0..2, async |world: World| {
         world.heal();
         let cluster = start_as(&world, stretched(2, 6), |_| {}).await;

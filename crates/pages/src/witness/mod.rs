@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use conclave_cluster::{Membership, MissingDisks, Need, VoteSlot};
 use conclave_mesh::Channel;
+pub use conclave_storage::WITNESS_FILE;
 use conclave_storage::{DiskGroup, File, Priority, Purpose};
 use conclave_types::{BLOCK_SIZE, codec};
 use futures::future::BoxFuture;
@@ -32,8 +33,8 @@ use crate::error::Error;
 use crate::page::{PageId, Version, label_of};
 use crate::queue::Queue;
 
-/// The file of the disk group that holds the marks.
-pub const WITNESS_FILE: &str = "db/witness";
+/// So many sheets are written together for a stale vote slot. Marks may have to wait behind them.
+const RENEWAL_SHEETS: usize = 16;
 
 /// The pause before sheets that no disk could give are tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -114,7 +115,23 @@ impl Witness {
                 codec::encode(&is_done)
             }
         });
-        Ok(Self { context: context.clone(), group: group.clone(), file })
+        let witness = Self { context: context.clone(), group: group.clone(), file };
+        let renewer = witness.clone();
+        group.renew_marks_by(move || Box::pin(renewer.clone().renew()));
+        Ok(witness)
+    }
+
+    /// Writes every sheet again, in half of the witness's time.
+    async fn renew(self) -> Result<(), conclave_storage::Error> {
+        let (runtime, count) = (&self.context.runtime, self.sheet_count().await?);
+        for first in (0..count).step_by(RENEWAL_SHEETS) {
+            let (sheets, began) = ((first..count).take(RENEWAL_SHEETS), runtime.now());
+            // These marks say nothing.
+            let marks = sheets.map(|it| (PageId(it * SHEET_PAGES), Mark::default())).collect();
+            self.record(&marks).await.map_err(|_| conclave_storage::Error::Evicted)?;
+            runtime.sleep(runtime.now() - began).await;
+        }
+        Ok(())
     }
 
     pub async fn read(
@@ -152,7 +169,7 @@ impl Witness {
         testimony.is_awaited(page) && expects_disks(&self.context.membership)
     }
 
-    /// Returns once the sheets of `marks` are on every copy, with these marks or later ones.
+    /// Returns once the sheets of `marks` are on every copy that counts, with these marks or later ones.
     pub async fn record(&self, marks: &Marks) -> Result<(), Error> {
         let membership = &self.context.membership;
         loop {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use conclave_cluster::Change;
 use conclave_pages::testing::{PATIENCE, Setup, Shape};
-use conclave_pages::{Error, Event, Mode, OFFLOAD_PREFIX, Observation, PageId};
+use conclave_pages::{Error, Event, Mode, OFFLOAD_PREFIX, Observation, PageId, WITNESS_FILE};
 use conclave_runtime::{Bug, Watched};
 use conclave_simulator::{DeviceSpeed, NetworkPath, World, catch_bug_by, simulate};
-use conclave_storage::Location;
+use conclave_storage::{Location, Options};
 use conclave_types::{BLOCK_SIZE, DiskId};
 
 use crate::common::Workload;
@@ -85,16 +85,26 @@ async fn commits_go_on(world: World) {
 }
 
 async fn commits_go_on_beside(world: World, votes: usize, speed: u64) {
+    commits_go_on_while(world, (votes, Duration::ZERO), |rig, pair| limit(rig, pair, speed)).await;
+}
+
+/// Until the votes are suspended, but for the `onset` at most, a commit may take twice as long.
+async fn commits_go_on_while(
+    world: World,
+    (votes, onset): (usize, Duration),
+    slow_down: impl FnOnce(&Rig, &[DiskId]),
+) {
     let (rig, pair) = start(&world, votes).await;
-    limit(&rig, &pair, speed);
-    let (end, mut longest) = (world.elapsed() + 50 * SECOND, Duration::ZERO);
+    slow_down(&rig, &pair);
+    let (settled, end) = (world.elapsed() + onset, world.elapsed() + 50 * SECOND);
     let (mut epochs, mut commits) = (std::collections::BTreeSet::new(), 0);
     while world.elapsed() < end {
         let began = world.elapsed();
+        let is_early = began < settled && rig.life(2).membership.view().stale_vote_slots.is_empty();
         let pages = (world.random_in(0..PAGES / 8)..PAGES).step_by(PAGES as usize / 8);
         commits += u32::from(change_together(&rig, pages).await.is_ok());
-        longest = longest.max(world.elapsed() - began);
-        assert!(longest <= SECOND / 2, "a commit waited {longest:?}");
+        let (wait, limit) = (world.elapsed() - began, if is_early { SECOND } else { SECOND / 2 });
+        assert!(wait <= limit, "a commit waited {wait:?}");
         epochs.insert(rig.life(2).membership.view().epoch);
         world.sleep(SECOND / 125).await;
     }
@@ -103,6 +113,7 @@ async fn commits_go_on_beside(world: World, votes: usize, speed: u64) {
     // The vote disk leaves once, and its vote does not move to its mirror.
     assert!(epochs.len() <= 2, "a slow disk came and went: {epochs:?}");
     limit(&rig, &pair, QUICK);
+    pair.iter().for_each(|disk| rig.cluster.drive(disk.0).repair());
     world.within(PATIENCE, rig.cluster.whole()).await;
     await_write_back(&rig).await;
     let is_suspended = || rig.life(2).membership.view().suspended_vote_slots().next().is_some();
@@ -141,9 +152,51 @@ fn commits_pass_a_slow_pair_whose_disks_both_vote() {
 }
 
 #[test]
-#[should_panic(expected = "a commit waited")]
-fn known_issue_commits_pass_a_pair_of_vote_disks_that_barely_moves() {
-    simulate(0..2, |world| commits_go_on_beside(world, 2, SLOWEST_CRAWL));
+fn commits_pass_a_pair_of_vote_disks_that_barely_moves() {
+    let both_vote = |world| commits_go_on_beside(world, 2, SLOWEST_CRAWL);
+    simulate(0..2, both_vote).assert_reached(&["storage: a stale vote slot was renewed"]);
+}
+
+#[test]
+fn commits_pass_a_pair_that_reads_quickly_and_writes_slowly() {
+    let scenario = |world: World| {
+        let votes = world.seed() as usize % 3;
+        // Until two such votes are suspended, the logs queue behind the pages that are at the devices.
+        let onset = if votes == 2 { 5 * SECOND } else { Duration::ZERO };
+        commits_go_on_while(world, (votes, onset), |rig, pair| {
+            pair.iter().for_each(|disk| rig.cluster.drive(disk.0).limit_writes(CRAWL));
+        })
+    };
+    simulate(0..6, scenario);
+    catch_bug_by(Bug("TrialsOnlyRead"), &["a commit waited", "came and went"], 0..3, scenario);
+}
+
+/// The members have long been trying that pair with short probes, and the newcomer begins with long ones.
+#[test]
+fn nobody_is_evicted_for_a_pair_that_is_slow_for_all() {
+    simulate(0..4, |world| async move {
+        let (rig, pair) = start(&world, 0).await;
+        limit(&rig, &pair, SLOWEST_CRAWL);
+        let restarts = async {
+            for _ in 0..3 {
+                world.sleep(8 * SECOND).await;
+                rig.cluster.node(3).restart();
+                world.sleep(20 * SECOND).await;
+            }
+        };
+        let commits = async {
+            loop {
+                let pages = (world.random_in(0..PAGES / 8)..PAGES).step_by(PAGES as usize / 8);
+                drop(change_together(&rig, pages).await);
+                world.sleep(SECOND / 50).await;
+            }
+        };
+        tokio::select! { biased; () = restarts => {} () = commits => {} }
+        let events = rig.life(2).membership.history().into_iter().flat_map(|it| it.events);
+        let cut =
+            Vec::from_iter(events.map(|it| it.to_string()).filter(|it| it.contains("cut from")));
+        assert!(cut.is_empty(), "{cut:?}");
+    });
 }
 
 /// The logs are on just the three other vote disks then. One of those fails, with or without the writer.
@@ -177,6 +230,60 @@ fn suspended_vote_slots_stand_in_for_one_that_fails() {
         rig.verify_on(2).await;
         assert_eq!(flaws(&check(&rig, false).await), []);
     });
+}
+
+/// Marks and metadata pass the suspended vote slots. One of the other three then fails, with the control node, and the copies of
+/// the marks on the rest may be damaged. The two that return agree on what is long out of date.
+async fn stale_vote_slots_return(world: World) {
+    let (rig, pair) = start(&world, 2).await;
+    let (membership, disks) = (rig.life(2).membership.clone(), pair.clone());
+    let suspend = async move { membership.propose(Change::SuspendVoteSlots(disks)).await };
+    let view = rig.on(2, |_, _| suspend).await.unwrap();
+    let group = rig.life(1).layers.group().clone();
+    let (before, size) = (group.list().await.unwrap(), group.extent_size());
+    let witness =
+        before.iter().find(|it| it.name == WITNESS_FILE).unwrap().extents().next().unwrap();
+    change_all(&rig).await;
+    checkpoint(&rig).await;
+    rig.on(2, |pages, _| async move {
+        pages.group().create("late", 1, Options::plain()).await.map(drop)
+    })
+    .await
+    .unwrap();
+    let others = Vec::from_iter(witness.iter().filter(|it| !pair.contains(&it.disk)));
+    rig.cluster.nodes().iter().for_each(|it| it.kill());
+    rig.cluster.disk(others[0].disk.0).kill();
+    let is_damaged = world.seed() % 2 == 1;
+    if is_damaged {
+        for copy in &others[1..] {
+            let start = conclave_disk::RESERVED_BYTES + u64::from(copy.extent) * size;
+            rig.cluster.drive(copy.disk.0).poke(start, &[0xa5; BLOCK_SIZE]);
+        }
+    }
+    rig.cluster.nodes().iter().for_each(|it| it.revive());
+    rig.cluster.members(1..=3).await;
+    assert!(pair.iter().all(|it| view.stale_vote_slots.contains(it)));
+    let names = rig.on(1, |pages, _| async move { pages.group().names("late").await.unwrap() });
+    assert_eq!(names.await, ["late"]);
+    if is_damaged {
+        let is_in_doubt = rig.on(1, |pages, _| async move { pages.has_marks_in_doubt().await });
+        assert!(is_in_doubt.await.unwrap(), "old marks are believed");
+        return;
+    }
+    rig.verify_on(3).await;
+    world.until(PATIENCE, || rig.life(1).membership.view().stale_vote_slots.is_empty()).await;
+    // Now the two can stand in for another.
+    rig.cluster.disk(others[1].disk.0).kill();
+    rig.cluster.nodes().iter().for_each(|it| drop(it.restart()));
+    rig.cluster.members(1..=3).await;
+    rig.verify_on(2).await;
+}
+
+#[test]
+fn a_vote_slot_that_was_suspended_is_believed_only_once_it_is_renewed() {
+    simulate(0..4, stale_vote_slots_return)
+        .assert_reached(&["storage: a stale vote slot was read"]);
+    catch_bug_by(Bug("StaleMarksAreBelieved"), &["old marks"], 1..2, stale_vote_slots_return);
 }
 
 /// Logs on just two vote disks could not be ended without both. So the loss of one machine would need the operator.
@@ -313,7 +420,8 @@ async fn an_offload_file_is_resynced(world: World) {
     };
     let peek = |copy: &Location| at(copy).0.peek(at(copy).1, BLOCK_SIZE);
     let poke = |copy: &Location, block: &[u8]| at(copy).0.poke(at(copy).1, block);
-    let mut before = Vec::from_iter(copies.flat_map(|it| it.extents()).map(|it| (peek(&it[0]), it)));
+    let mut before =
+        Vec::from_iter(copies.flat_map(|it| it.extents()).map(|it| (peek(&it[0]), it)));
     change_all(&rig).await;
     checkpoint(&rig).await;
     before.retain(|(old, copies)| *old != [0; BLOCK_SIZE][..] && peek(&copies[0]) != *old);

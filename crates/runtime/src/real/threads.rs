@@ -107,6 +107,29 @@ fn idle_time_in(statistics: &str, status: &str) -> Duration {
     )
 }
 
+/// Measured once a second, since the kernel counts in hundredths of one.
+fn stolen_lately() -> f64 {
+    static LAST: Mutex<Option<(std::time::Instant, [u64; 2], f64)>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    if last.is_none_or(|(at, ..)| at.elapsed() >= Duration::from_secs(1)) {
+        let ticks = busy_and_stolen(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
+        let before = last.map_or(ticks, |it| it.1);
+        let [busy, stolen] = [0, 1].map(|it| ticks[it].saturating_sub(before[it]) as f64);
+        *last = Some((std::time::Instant::now(), ticks, stolen / busy.max(1.0)));
+    }
+    last.map_or(0.0, |it| it.2)
+}
+
+fn busy_and_stolen(statistics: &str) -> [u64; 2] {
+    let fields = statistics.split_whitespace().skip(1).map_while(|it| it.parse::<u64>().ok());
+    match Vec::from_iter(fields)[..] {
+        [user, nice, system, _idle, _iowait, irq, softirq, steal, ..] => {
+            [user + nice + system + irq + softirq, steal]
+        }
+        _ => [0, 0],
+    }
+}
+
 pub(super) fn usage() -> ThreadUsage {
     let Ledger { threads, running, waiting } = &mut *LEDGER.lock();
     let (mut is_one_asleep, mut is_one_at_work) = (false, false);
@@ -125,6 +148,7 @@ pub(super) fn usage() -> ThreadUsage {
         running: *running,
         waiting: *waiting,
         idle: idle_time(),
+        stolen: stolen_lately(),
         is_blocked: is_one_asleep && !is_one_at_work,
     }
 }
@@ -132,6 +156,12 @@ pub(super) fn usage() -> ThreadUsage {
 #[cfg(test)]
 mod tests {
     use crate::Runtime;
+
+    #[test]
+    fn stolen_time_is_read_from_the_line_of_all_processors() {
+        let statistics = "cpu  100 2 30 9000 400 5 6 77 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n";
+        assert_eq!([statistics, ""].map(super::busy_and_stolen), [[143, 77], [0, 0]]);
+    }
 
     use super::*;
 

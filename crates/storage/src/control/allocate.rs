@@ -229,6 +229,7 @@ impl Control {
             }
             let span = Span { mirrors: mirrors(index), shadows: Mirrors::new(), bytes };
             let puts = Vec::from_iter(disks.puts(&span, Payload::Data(data.into())));
+            let (puts, _) = disks.past_suspended(&puts, register.holds_marks()).await?;
             disks.write(&puts, Priority::Read).await?;
         }
         Ok(())

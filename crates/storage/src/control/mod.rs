@@ -16,6 +16,7 @@ mod renewal;
 mod repair;
 mod reserve;
 mod resync;
+mod stale;
 mod vote_slots;
 mod watch;
 
@@ -125,6 +126,7 @@ impl Control {
         control.spawn(control.clone().end_dead_turns());
         control.spawn(control.clone().resync_disks());
         control.spawn(control.clone().rebalance());
+        control.spawn(control.clone().renew_stale_vote_slots());
         if !control.catalog.read(|it| it.contents().has_new_sums) {
             control.spawn(control.clone().renew_sums());
         }

@@ -348,8 +348,12 @@ impl File {
             let Some((access, puts)) = file.puts_for(writes, is_fresh).await? else {
                 return Ok(());
             };
-            let write = || file.node.disks.write_many(&puts, priority);
-            file.on_enough_disks(&access, write).await
+            let disks = &file.node.disks;
+            if access.map.options.placement == Placement::Pairs {
+                return disks.write_many(&puts, priority).await.map(drop);
+            }
+            let write = |puts: Vec<Put>| async move { disks.write_many(&puts, priority).await };
+            file.on_enough_vote_disks((&access, &puts), write).await
         };
         unstoppable(&self.node.runtime, write).await
     }
@@ -378,31 +382,33 @@ impl File {
         let (access, mut puts) =
             (self.access_to(offset, data.len()).await?, SmallVec::<[Put; 3]>::new());
         self.for_each_put(&access, (offset, data), false, |_, put| puts.push(put));
-        self.on_enough_disks(&access, || self.node.disks.write_noting_skips(&puts, priority)).await
+        let disks = &self.node.disks;
+        if access.map.options.placement == Placement::Pairs {
+            return disks.write(&puts, priority).await;
+        }
+        let write = |puts: Vec<Put>| async move { disks.write_noting_skips(&puts, priority).await };
+        self.on_enough_vote_disks((&access, &puts), write).await
     }
 
-    /// Every write to all copies passes here (invariants 9 and 11).
-    async fn on_enough_disks<F>(
+    /// Every write to all copies on the vote disks passes here (invariants 9 and 11).
+    async fn on_enough_vote_disks<F>(
         &self,
-        access: &Access<'_>,
-        write: impl Fn() -> F + Send + Sync,
+        (access, puts): (&Access<'_>, &[Put]),
+        write: impl Fn(Vec<Put>) -> F + Send + Sync,
     ) -> Result<(), Error>
     where
         F: Future<Output = Result<Skipped, Error>> + Send,
     {
-        if access.map.options.placement == Placement::Pairs {
-            return write().await.map(drop);
-        }
         let note =
             |(absence, blocks)| self.node.ask_control::<()>(ControlRequest::Miss(absence, blocks));
-        let write_and_list = || async {
-            let skipped = write().await?;
+        let write_and_list = |puts| async {
+            let skipped = write(puts).await?;
             if access.map.is_register() {
                 try_join_all(skipped.blocks().into_iter().map(note)).await?;
             }
             Ok(())
         };
-        self.node.disks.on_a_quorum(write_and_list).boxed().await
+        self.node.disks.on_a_quorum((puts, access.map.holds_marks()), write_and_list).boxed().await
     }
 
     /// Lists what writing some whole blocks takes, with the place of each copy among its mirrors.

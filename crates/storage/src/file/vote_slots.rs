@@ -119,7 +119,7 @@ impl File {
             reads.push(async move {
                 self.node
                     .disks
-                    .read_vote_slots(&span, suffice, priority)
+                    .read_vote_slots((&span, register), suffice, priority)
                     .boxed()
                     .await
                     .and_then(|it| judge(&it))

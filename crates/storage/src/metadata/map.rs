@@ -225,6 +225,11 @@ impl FileMap {
         matches!(self.options.format, BlockFormat::Register { .. })
     }
 
+    /// Whether its writes pass the suspended vote slots, as those of the metadata do (invariant 16).
+    pub(crate) fn holds_marks(&self) -> bool {
+        self.is_register() && self.name == crate::WITNESS_FILE
+    }
+
     pub(crate) fn is_ring(&self) -> bool {
         self.options.format == BlockFormat::Ring
     }

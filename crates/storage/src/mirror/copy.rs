@@ -343,7 +343,7 @@ impl Disks {
         let found = client.read(offset, span.len(), priority);
         let mut sources = match verifier.register {
             Some(register) => {
-                let answers = self.vote_slots_as_sources(span, priority).await?;
+                let answers = self.vote_slots_as_sources((span, register), priority).await?;
                 register.judge_all(verifier.first, span.len() / BLOCK_SIZE, &answers)?;
                 Sources::VoteSlots(register, answers)
             }
@@ -460,7 +460,7 @@ impl Disks {
 
     async fn vote_slots_as_sources(
         &self,
-        span: &Span,
+        span: (&Span, Register<'_>),
         priority: Priority,
     ) -> Result<Box<Answers>, Error> {
         let mut answers = self.read_vote_slots(span, |_| false, priority).await?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View};
+use conclave_cluster::{Change, Disk, DiskState, Membership, Stamp, View, VoteSlot};
 use conclave_disk::{DataClient, Endpoint};
 use conclave_runtime::{Instant, Runtime, Watched};
 use conclave_types::{DiskId, Epoch, Member, NodeId};
@@ -27,6 +27,9 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often in that time it is looked whether blocks wait, since all members may be waiting for those.
 const GLANCES: u32 = 4;
+
+/// So much between two glances may fill a link of 1 Gbit/s.
+const HEAVY_READ_BYTES: u64 = 16 << 20;
 
 /// All disks, as this member uses them.
 pub(crate) struct Disks {
@@ -89,6 +92,17 @@ impl Routes {
     pub fn may_skip(&self, disk: DiskId) -> bool {
         let given_up = |link: &Link| link.client.is_none() && link.since <= self.adopted_by_all;
         self.links.get(&disk).is_some_and(given_up)
+    }
+
+    /// The vote slots that marks and metadata leave out (invariant 16). No member reads them, or believes what they had.
+    pub fn passed_vote_slots(&self) -> BTreeSet<DiskId> {
+        let mut passed = self.view.stale_vote_slots.clone();
+        passed.retain(|disk| {
+            let is_away = |it: &VoteSlot| !it.online && it.changed <= self.adopted_by_all;
+            self.view.vote_slots().iter().any(|it| it.disk == *disk && is_away(it))
+                && self.view.has_ample_logs_without(&[])
+        });
+        passed
     }
 }
 
@@ -378,6 +392,10 @@ impl Disks {
                 self.runtime.sleep(WATCH_INTERVAL / GLANCES).await;
                 let routes = self.routes()?;
                 self.lags.glance(&routes);
+                let clients = routes.links.values().filter_map(|link| link.client.as_ref());
+                if clients.map(DataClient::take_bytes_read).sum::<u64>() >= HEAVY_READ_BYTES {
+                    self.membership.note_heavy_reads();
+                }
                 self.note_slow(self.lags.far_behind_most());
                 self.note_slow(self.lags.pairs_late_with_logs(&routes));
                 self.suspend_slow_vote_slots(&routes);

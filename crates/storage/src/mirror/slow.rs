@@ -1,7 +1,7 @@
 //! Disks that keep requests waiting far longer than most others do. Only the choice of where to write rests on this.
 //!
 //! Nothing more is written to a slow pair, so its waits soon say nothing. A disk therefore counts as slow until it has passed
-//! a trial of long reads.
+//! a trial of long reads and of writes. One that fails, or is soon slow again, is tried ever more rarely.
 //!
 //! A log can pass only one failure group, and only one disk of a pair can go offline. So the vote slots of a slow pair are
 //! suspended, unless that one disk has its only vote, or too few others would be left.
@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use conclave_cluster::Change;
-use conclave_disk::{Priority, TRANSFER_MAX};
-use conclave_runtime::Bug;
+use conclave_disk::{DataProbe, Priority, TRANSFER_MAX};
+use conclave_runtime::{Bug, Instant};
 use conclave_types::{DiskId, Level};
 use futures::future::join_all;
 
@@ -26,9 +26,16 @@ const TRIAL_FACTOR: u32 = 4;
 const TRIAL_BYTES: [usize; 4] =
     [TRANSFER_MAX / 64, TRANSFER_MAX / 16, TRANSFER_MAX / 4, TRANSFER_MAX];
 const TRIAL_PAUSE: Duration = Duration::from_secs(5);
+const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(20);
 
 /// A trial shows little of a slow device, and pages that are written back do. So a vote slot returns only after so long.
 const SUSPENSION: Duration = Duration::from_secs(30);
+
+/// When a disk is next tried, if it is slow then.
+struct Schedule {
+    pause: Duration,
+    due: Instant,
+}
 
 impl Disks {
     pub fn slow_disks(&self) -> BTreeSet<DiskId> {
@@ -56,16 +63,29 @@ impl Disks {
     }
 
     pub async fn try_slow_disks(&self) -> Result<(), Error> {
+        let mut schedules = BTreeMap::<DiskId, Schedule>::new();
         loop {
             self.some_are_slow().await;
             self.runtime.sleep(TRIAL_PAUSE).await;
+            let (now, routes) = (self.runtime.now(), self.routes()?);
+            schedules.retain(|_, it| now < it.due + 2 * TRIAL_PAUSE_MAX);
+            let mut due = self.slow_disks();
+            // One that has gone offline is judged afresh when it returns.
+            due.retain(|disk| {
+                routes.client(*disk).is_none() || schedules.get(disk).is_none_or(|it| it.due <= now)
+            });
             let trial = |disk| async move {
                 if self.passes_trial(disk).await {
                     tracing::info!(%disk, "a disk no longer counts as slow");
                     self.slow.update(|slow| slow.remove(&disk));
                 }
             };
-            join_all(self.slow_disks().into_iter().map(trial)).await;
+            join_all(due.iter().copied().map(trial)).await;
+            for disk in due {
+                let pause = schedules.get(&disk).map_or(TRIAL_PAUSE, |it| 2 * it.pause);
+                let pause = pause.min(TRIAL_PAUSE_MAX);
+                schedules.insert(disk, Schedule { pause, due: now + pause });
+            }
         }
     }
 
@@ -114,7 +134,6 @@ impl Disks {
         }
     }
 
-    /// One that has gone offline is judged afresh when it returns.
     async fn passes_trial(&self, disk: DiskId) -> bool {
         let Ok(routes) = self.routes() else { return false };
         let Some(client) = routes.client(disk) else { return true };
@@ -135,6 +154,18 @@ impl Disks {
                 return false;
             }
         }
-        true
+        if routes.view.level < Level::V0_7 || self.runtime.planted(Bug("TrialsOnlyRead")) {
+            return true;
+        }
+        let time_writes = async |disk, patience| {
+            let (credentials, endpoint) =
+                (self.membership.credentials(), routes.view.endpoint(disk));
+            let mut probe =
+                DataProbe::new(&self.runtime, credentials, &endpoint, &self.settings.disk);
+            probe.time_writes(patience).await
+        };
+        let Some(other) = other else { return true };
+        let usual = time_writes(other.disk(), TRIAL_PAUSE).await.unwrap_or(TRIAL_PAUSE);
+        time_writes(disk, TRIAL_TIME.max(TRIAL_FACTOR * usual)).await.is_ok()
     }
 }

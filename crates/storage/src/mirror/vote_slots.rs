@@ -1,5 +1,7 @@
 //! I/O to the copies on the vote disks: one vote slot at a time, or a quorum of them (invariants 9 and 10).
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use conclave_cluster::{Change, Need, View, VoteSlot};
 use conclave_disk::{Error as DiskError, Priority, heads_of};
@@ -12,7 +14,7 @@ use super::io::OVERLOAD_PAUSE;
 use super::routes::Routes;
 use super::{Disks, Put, Span};
 use crate::Error;
-use crate::register::{Answers, span_of};
+use crate::register::{Answers, Register, parts_since, span_of};
 
 /// In how many failure groups something must be found, so that one that lies cannot hide a write.
 const GROUPS_MIN: usize = 2;
@@ -26,40 +28,57 @@ fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
 }
 
 impl Disks {
-    /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4).
-    pub fn groups_needed(&self, vote_slots: &[VoteSlot]) -> usize {
-        let online = span_of(
-            vote_slots.iter().filter(|vote_slot| vote_slot.online).map(|vote_slot| vote_slot.group),
-        );
-        if online == 1 || self.runtime.planted(Bug("OneVoteDiskIsBelieved")) {
-            1
-        } else {
-            GROUPS_MIN
-        }
+    /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4). Only the opening of a
+    /// minority leaves a single one that is not stale.
+    pub fn groups_needed(&self, view: &View, heeds_staleness: bool) -> usize {
+        let online = span_of(view.vote_slots().iter().filter(|it| it.online).map(|it| it.group));
+        let is_alone = online == 1 || heeds_staleness && view.groups_with_marks() == 1;
+        if is_alone || self.runtime.planted(Bug("OneVoteDiskIsBelieved")) { 1 } else { GROUPS_MIN }
     }
 
-    /// Repeats `write`, which skips the disks that are offline, until a quorum has been there throughout.
+    /// `puts`, and the vote slots that they no longer go to, if they `may_pass` those that are suspended.
+    pub async fn past_suspended(
+        &self,
+        puts: &[Put],
+        may_pass: bool,
+    ) -> Result<(Vec<Put>, BTreeSet<DiskId>), Error> {
+        if !may_pass || self.runtime.planted(Bug("MarksWaitForSuspendedVoteSlots")) {
+            return Ok((puts.to_vec(), BTreeSet::new()));
+        }
+        // A version that was made in the epoch of a vote slot's return says that no later write passes it.
+        self.catch_up().await?;
+        let passed = self.routes()?.passed_vote_slots();
+        Ok((puts.iter().filter(|put| !passed.contains(&put.disk)).cloned().collect(), passed))
+    }
+
+    /// Has `write`, which skips the disks that are offline, repeat `puts` until a quorum has been there throughout.
     ///
     /// A disk that is catching up counts. It keeps what it takes, and it cannot come online without such writes.
-    pub async fn on_a_quorum<F>(&self, write: impl Fn() -> F) -> Result<(), Error>
+    pub async fn on_a_quorum<F>(
+        &self,
+        (puts, may_pass): (&[Put], bool),
+        write: impl Fn(Vec<Put>) -> F,
+    ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Error>>,
     {
-        let is_writable = |view: &View| is_quorum(view, |disk| view.disks[&disk].in_group());
         loop {
+            let (puts, passed) = self.past_suspended(puts, may_pass).await?;
             let before = self.view()?;
-            if !is_writable(&before) {
+            let takes_it = |disk| before.disks[&disk].in_group() && !passed.contains(&disk);
+            if !is_quorum(&before, takes_it) {
                 self.runtime.probe("storage: a write waited for a quorum of the vote disks");
                 let away = before.disks_away().filter(|disk| before.disks[disk].vote);
                 let _waiting = self.membership.note_wait(Need::SoundData, away);
-                self.view_when(|view| view.epoch > before.epoch).await?;
+                // The view may be newer than the choice of whom to pass.
+                self.view_when(|view| view.epoch > before.epoch || !passed.is_empty()).await?;
                 continue;
             }
-            write().await?;
+            write(puts).await?;
             let after = self.view()?;
             let has_stayed = |disk| {
-                let (then, now) = (&before.disks[&disk], after.disks.get(&disk));
-                then.in_group() && now.is_some_and(|now| now.since == then.since)
+                let since = before.disks[&disk].since;
+                takes_it(disk) && after.disks.get(&disk).is_some_and(|now| now.since == since)
             };
             if is_quorum(&before, has_stayed) {
                 return Ok(());
@@ -71,7 +90,7 @@ impl Disks {
     /// others' answers `suffice`.
     pub async fn read_vote_slots(
         &self,
-        span: &Span,
+        (span, register): (&Span, Register<'_>),
         suffice: impl Fn(&Answers) -> bool,
         priority: Priority,
     ) -> Result<Answers, Error> {
@@ -82,7 +101,7 @@ impl Disks {
             let mut awaited = routes.view.vote_slots();
             let mut answers = Answers {
                 copies: Default::default(),
-                groups_needed: self.groups_needed(&awaited),
+                groups_needed: self.groups_needed(&routes.view, register.holds_marks()),
                 has_failed_vote_slot: false,
                 has_copy_away: awaited.iter().any(|vote_slot| !vote_slot.online),
             };
@@ -91,9 +110,20 @@ impl Disks {
                 (vote_slot, self.read_from(routes, vote_slot.disk, span, priority).await)
             };
             let mut reads = FuturesUnordered::from_iter(awaited.iter().copied().map(read));
+            let is_stale = |disk| {
+                register.holds_marks()
+                    && routes.view.stale_vote_slots.contains(&disk)
+                    && !self.runtime.planted(Bug("StaleMarksAreBelieved"))
+            };
             let mut failure = None;
             while let Some((vote_slot, outcome)) = reads.next().await {
                 match outcome {
+                    Ok(Some(copy)) if is_stale(vote_slot.disk) => {
+                        self.runtime.probe("storage: a stale vote slot was read");
+                        answers
+                            .copies
+                            .push((vote_slot.group, parts_since(vote_slot.changed, &copy)));
+                    }
                     Ok(Some(copy)) => answers.copies.push((vote_slot.group, copy)),
                     Ok(None) => answers.has_failed_vote_slot = true,
                     Err(error) => {

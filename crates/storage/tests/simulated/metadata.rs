@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_cluster::{DiskState, LogEnd, NodeAddresses};
+use conclave_cluster::{Change, DiskState, LogEnd, NodeAddresses};
 use conclave_disk::{Event, RESERVED_BYTES};
 use conclave_runtime::Bug;
 use conclave_simulator::{Probe, World, catch_bug, simulate};
@@ -123,6 +123,42 @@ fn a_record_damaged_in_every_copy_is_an_error_and_not_a_shorter_log() {
 #[test]
 fn so_is_the_very_last_record() {
     damage_every_copy(["first", "third", "second"]);
+}
+
+/// The last record passes two suspended vote slots, and is then damaged on all that have it. Those two return, and have a sound end before it.
+async fn damage_a_record_that_passed_two_vote_slots(world: World) {
+    world.configure(|settings| settings.buggify = false);
+    let settings = Settings { extent_size: 256 << 10, ..testing::settings() };
+    let cluster = Cluster::start(&world, five_votes(), settings).await;
+    let (life, copies) = (cluster.next_life(1).await, watch_for(&world, b"second"));
+    life.layers.create("first", BLOCK, Options::plain()).await.unwrap();
+    life.membership.propose(Change::SuspendVoteSlots(vec![DiskId(1), DiskId(2)])).await.unwrap();
+    life.layers.create("second", BLOCK, Options::plain()).await.unwrap();
+    let copies = copies.lock().clone();
+    assert!(
+        copies.len() == 3 && copies.iter().all(|(disk, _)| disk.0 > 2),
+        "it went to {copies:?}"
+    );
+    cluster.nodes().iter().for_each(|node| node.kill());
+    let original = cluster.drive(3).peek(copies.iter().find(|it| it.0.0 == 3).unwrap().1, 4);
+    copies.iter().for_each(|(disk, offset)| cluster.drive(disk.0).poke(*offset, &[0xa5; 4]));
+    cluster.disk(5).kill();
+    cluster.nodes().iter().for_each(|node| node.revive());
+    let opened = world.runtime().timeout(PATIENCE / 4, cluster.next_life(1)).await;
+    assert!(opened.is_err(), "the log has become shorter");
+    copies.iter().for_each(|(disk, offset)| cluster.drive(disk.0).poke(*offset, &original));
+    world.heal_and_demand(PATIENCE, cluster.whole()).await;
+    assert_eq!(cluster.group(1).await.list().await.unwrap().len(), 2);
+}
+
+#[test]
+fn vote_slots_that_were_suspended_deny_no_record() {
+    let scenario = damage_a_record_that_passed_two_vote_slots;
+    simulate(0..3, scenario);
+    let failure = catch_bug(Bug("SuspendedMetadataDenies"), 0..1, scenario);
+    assert!(failure.contains("has become shorter"), "{failure}");
+    let failure = catch_bug(Bug("MarksWaitForSuspendedVoteSlots"), 0..1, scenario);
+    assert!(failure.contains("it went to"), "{failure}");
 }
 
 fn damage_every_copy(names: [&'static str; 3]) {

@@ -169,7 +169,9 @@ impl Log {
             for span in spans {
                 puts.extend(disks.puts(span, Payload::Data(data.split_to(span.len()))));
             }
-            disks.on_a_quorum(|| disks.write_metadata(&puts, Priority::Redo)).await?;
+            let write =
+                |puts: Vec<_>| async move { disks.write_metadata(&puts, Priority::Redo).await };
+            disks.on_a_quorum((&puts, true), write).await?;
         }
         Ok(())
     }

@@ -59,10 +59,11 @@ pub(in crate::control) async fn read(
         let disk = &view.disks[&vote_slot.disk];
         let has_missed_nothing = (disk.behind.zip(unwritten_since))
             .is_some_and(|(behind, since)| behind.since >= since && !behind.rolled_back);
-        let may_deny = vote_slot.online
-            || has_missed_nothing
+        let is_stale = view.stale_vote_slots.contains(&vote_slot.disk)
+            && !node.runtime.planted(Bug("SuspendedMetadataDenies"));
+        let may_deny = (vote_slot.online || has_missed_nothing) && !is_stale
             || node.runtime.planted(Bug("StaleMetadataDenies"));
-        let is_read = vote_slot.online || disk.in_group() && unwritten_since.is_some();
+        let is_read = vote_slot.online || disk.in_group() && unwritten_since.is_some() && !is_stale;
         is_read.then(|| Copy {
             disk: vote_slot.disk,
             group: vote_slot.group,
@@ -70,7 +71,7 @@ pub(in crate::control) async fn read(
             bytes: Vec::new(),
         })
     });
-    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed(&vote_slots));
+    let (copies, groups_needed) = (Vec::from_iter(copies), node.disks.groups_needed(view, true));
     let half = |number| Half { node, halves, number, copies: copies.clone(), groups_needed };
     let mut both = [0, 1].map(half);
     try_join_all(both.iter_mut().map(|half| half.read_up_to(BLOCK_SIZE))).await?;
