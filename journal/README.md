@@ -1231,7 +1231,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Files of credentials were misread](bugs/files-of-credentials-were-misread.md)
 - [Open: back-office work that blocks payments, or waits out of turn](bugs/open-back-office-work-that-waits-or-blocks.md)
 - [Open: reports that get 40001 when an instance goes](bugs/open-reports-that-end-too-early.md)
-- [Open: stalls behind slow disks, a lossy link or a silent instance](bugs/open-stalls-behind-slow-disks-and-links.md)
+- [Open: stalls behind slow disks and on saturated machines](bugs/open-stalls-behind-slow-disks-and-links.md)
 - [Open: two small faults of the standby and of restores](bugs/open-small-faults-of-the-standby-and-restores.md)
 - [Independent tests of 0.6.0: sites, clients and the standby](checks/independent-tests-of-sites-clients-and-the-standby.md)
 - [1300. When a vote slot counts](decisions/1300-when-a-vote-slot-counts.md)
@@ -1265,3 +1265,10 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [Waiters were served in no order](bugs/waiters-were-served-in-no-order.md)
 - [A commit waited for the writers of a table whose change was undone](bugs/a-commit-waited-for-an-undone-change.md)
 - [Changed tests of 0.7.0: retries and waiters](checks/changed-tests-0.7.0-retries.md)
+- [1450. Marks and metadata pass suspended vote slots](decisions/1450-marks-pass-suspended-vote-slots.md)
+- [A resync of an off-load file lost a page](bugs/a-resync-of-an-off-load-file-lost-a-page.md)
+- [Slow pairs stopped all payments, and had healthy instances evicted](bugs/slow-pairs-stopped-all-payments.md)
+- [A lossy link between sites stopped payments](bugs/a-lossy-link-between-sites-stopped-payments.md)
+- [The rule for slow members hit the wrong ones](bugs/the-rule-for-slow-members-hit-the-wrong-ones.md)
+- [The throttle let in more than slow disks flush](bugs/the-throttle-let-in-more-than-slow-disks-flush.md)
+- [Changed tests of 0.7.0: slow disks](checks/changed-tests-0.7.0-slow.md)

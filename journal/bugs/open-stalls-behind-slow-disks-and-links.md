@@ -1,12 +1,12 @@
-# Open: stalls behind slow disks, a lossy link or a silent instance
+# Open: stalls behind slow disks and on saturated machines
 
-**Who found them.** Independent tests of 0.6.0: of the disks, and with a record of requests on one site and on three. No fix has been tried yet.
+**Who found them.** Independent tests of 0.6.0 and of the fixes for vote disks.
 
-| how it shows | cause | the fix that is planned |
+| how it shows | cause | what was tried |
 |---|---|---|
-| Both devices of a pair write slowly and read quickly, and payments stop. | A slow disk's trial only reads, so it returns every 5 s, and the next epoch is fenced behind its writes. | Trials write, and come ever more rarely. |
-| Both disks of a very slow pair vote, and payments stop. | The marks of a checkpoint go to every vote disk, also the suspended ones. | No mark waits for a disk that commits pass. |
-| Healthy instances are evicted beside a slow pair. | Not traced. | Evict nobody for a disk that is slow for all. |
-| The link between two sites loses a quarter of its packets, and payments all but stop. | One site's instances are evicted, but its disks stay. The rules for a slow disk want it to be alone. | A rule that gives up a site. |
+| A swapped vote disk is put out as slow each time that it returns, if the logs fill the links. | It carries its resync and its refill too, and trails the log. The writer gives it up within a second or two. | A resync whose window follows its queue, and a writer that lets such a disk slow it to half its pace. The disk was put out four times in 75 s with the first, and with both. Neither was kept. |
+| Beside a slow pair, a new file, the end of a checkpoint and a new epoch each take some round trips to it. A few payments wait for seconds. | [Stamps and fences must reach it](../decisions/1450-marks-pass-suspended-vote-slots.md), and only it has some pages. | Nothing. |
+| When two devices that vote turn slow, commits take up to a second until they are suspended. | The logs and the fence queue behind the pages that are at the devices. | Nothing. A window at the disk server would have to tell a narrow device from a distant one. |
+| Drains, `TRUNCATE` and the freeing of space miss their bounds on saturated machines. | They take many steps, and each waits its turn. | Nothing. Urgent tasks go first only within a process, and the simulator does not model them. |
 
-**Tests.** The `known_issue_` tests in the pages' `slow_pair`, the instance's `sites` and the session's `waits`.
+**Tests.** The `known_issue_` tests for saturated machines, in the instance's `stalls` and the session's `bulk_transactions`.
