@@ -1272,3 +1272,9 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [The rule for slow members hit the wrong ones](bugs/the-rule-for-slow-members-hit-the-wrong-ones.md)
 - [The throttle let in more than slow disks flush](bugs/the-throttle-let-in-more-than-slow-disks-flush.md)
 - [Changed tests of 0.7.0: slow disks](checks/changed-tests-0.7.0-slow.md)
+- [1440. Changes of the catalog are numbered at their commit](decisions/1440-changes-of-the-catalog-are-numbered-at-their-commit.md)
+- [1441. A rescan hashes its rows once that pays](decisions/1441-a-rescan-hashes-its-rows.md)
+- [Changes of the schema starved each other](bugs/changes-of-the-schema-starved-each-other.md)
+- [Removing duplicates compared every pair of rows](bugs/removing-duplicates-compared-every-pair.md)
+- [A change of an enum wrote all that used it](bugs/a-change-of-an-enum-wrote-all-that-used-it.md)
+- [Changed tests of 0.7.0: the catalog and the planner](checks/changed-tests-0.7.0-catalog.md)

@@ -17,7 +17,8 @@
 //!   it.** So a change of schema is atomic on all instances, with no message sent. A catalog is
 //!   shared only if its version is committed, and used only by a transaction that read that
 //!   version, or else as a hint. **It goes on under a later version only while nothing that it has looked up, read or
-//!   written has changed or been held** since its own (`loader::SchemaPremise`).
+//!   written has changed or been held** since its own (`loader::SchemaPremise`). That holds for
+//!   one that changes the catalog too, whose changes are numbered only as it commits (`catalog`).
 //! - **4. A table is read outside the transaction only while nobody else can change it:** its trees
 //!   are the transaction's own, or a committed hold keeps writers out. A table lock ends with its
 //!   transaction, or with its instance's membership. **A bulk transaction takes its place in history at a
@@ -87,6 +88,7 @@ mod admission;
 pub mod answers;
 mod busiest;
 mod cancel;
+pub mod catalog;
 pub mod change;
 pub mod check;
 pub mod deadline;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use conclave_plan::catalog::{Catalog, Table};
+use conclave_plan::catalog::{Catalog, Oid, Table};
 use conclave_plan::configuration::{Configuration, Isolation};
 use conclave_transaction::{FreshTree, TreeId};
 use smallvec::SmallVec;
@@ -65,6 +65,8 @@ pub struct History {
     pub(crate) log_of_deletes: LogOfDeletes,
     /// It has waited for its role's turn to change the schema.
     pub(crate) has_queued_to_define: bool,
+    /// The identifiers that it has drawn for its objects, in ascending order.
+    pub(crate) oids: Vec<Oid>,
     /// Its earlier steps are dropped once they take too much memory.
     pub is_replayable: bool,
     /// Tables that a bulk transaction would read, and that its plans do not name.
@@ -132,6 +134,7 @@ impl Default for History {
             first_planned_by_cost: None,
             log_of_deletes: LogOfDeletes::Inline,
             has_queued_to_define: false,
+            oids: Vec::new(),
             is_replayable: true,
             subjects: Vec::new(),
             needs_locked_rows_of: Vec::new(),

@@ -15,6 +15,7 @@ use conclave_value::Result;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use crate::catalog::{Identifiers, Line, Waiting};
 use crate::{Engine, WeakEngine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -33,6 +34,9 @@ pub struct Loader {
     loads: Watched<u64>,
     /// The last version of which a hub may yet commit a change of table locks, although nobody here waits for that.
     doubted: Mutex<Option<SchemaVersion>>,
+    pub(crate) line: Line,
+    pub(crate) waiting: Waiting,
+    pub(crate) identifiers: Identifiers,
 }
 
 impl Loader {

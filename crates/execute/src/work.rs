@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Edit, Object, read_version, write_change};
+use conclave_plan::catalog::{Catalog, Edit, Object, Oid, read_version, write_object};
 use conclave_plan::configuration::{Configuration, Isolation, Labels};
 use conclave_plan::memory::{Charge, GRAIN};
 use conclave_plan::stop::{Abort, Flow, Stop, fail};
@@ -404,7 +404,7 @@ impl Work {
         }
         let notes_absences = self.must_note_absences();
         if let Some(bulk_transaction) = &mut self.bulk_transaction {
-            let noting = Arc::new(self.attempt.catalog.noting_lookups(bulk_transaction.oid_floor));
+            let noting = Arc::new(self.attempt.catalog.noting_lookups());
             bulk_transaction.base = std::mem::replace(&mut self.attempt.catalog, noting);
         } else if !std::mem::take(&mut self.history.is_brief) && !self.transaction.is_on_snapshot()
         {
@@ -465,9 +465,10 @@ impl Work {
     }
 
     /// Also drops the comments on the parts that it has lost, and renews what uses its type.
-    pub(crate) async fn put_object(&mut self, object: Object) -> Flow<()> {
+    pub(crate) async fn put_object(&mut self, engine: &Engine, object: Object) -> Flow<()> {
         let (key, old) = (object.key(), self.attempt.catalog.object(&object.key()).cloned());
-        self.change_catalog(Edit::Put(object)).await?;
+        let free = self.free_oids(engine, object.lacking_oids(), object.is_temporary()).await?;
+        self.change_catalog(Edit::Put(object), &free).await?;
         let Some(old) = old else { return Ok(()) };
         self.drop_comments(&old).await?;
         let catalog = self.attempt.catalog.clone();
@@ -484,7 +485,7 @@ impl Work {
                 .zip(renewed.copied_types())
                 .all(|(a, b)| a.is_same_version(b))
             {
-                Box::pin(self.put_object(renewed)).await?;
+                Box::pin(self.put_object(engine, renewed)).await?;
             }
         }
         Ok(())
@@ -502,10 +503,10 @@ impl Work {
 
     /// Leaves its trees, its comments and its dependents to the caller.
     pub(crate) async fn remove_object(&mut self, object: &Object) -> Flow<()> {
-        self.change_catalog(Edit::Remove(object.clone())).await
+        self.change_catalog(Edit::Remove(object.clone()), &[]).await
     }
 
-    async fn change_catalog(&mut self, edit: Edit) -> Flow<()> {
+    async fn change_catalog(&mut self, edit: Edit, free: &[Oid]) -> Flow<()> {
         self.bulk_transaction
             .iter_mut()
             .for_each(|bulk_transaction| _ = bulk_transaction.changed.insert(edit.key()));
@@ -516,7 +517,7 @@ impl Work {
         {
             self.attempt.originals.push(table.clone());
         }
-        let new = write_change(&mut self.transaction, &old, edit).await?;
+        let new = write_object(&mut self.transaction, &old, edit, free).await?;
         self.publish_definition(old.object(&key), new.object(&key))?;
         self.attempt.catalog = Arc::new(new);
         self.transaction.change_horizons(self.attempt.catalog.horizons())?;

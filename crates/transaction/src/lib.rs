@@ -146,7 +146,7 @@ pub use settings::Settings;
 pub use snapshot::{Cut, Departure, ExportedSnapshot, Handover, StoredCut, era_of};
 pub use speculation::{Admission, Columns, CompareRows};
 pub use stream::{Attachment, LoggedCommit, commits_of};
-pub use transaction::{Aside, KeptSnapshot, Premise, RootChange, Transaction};
+pub use transaction::{Aside, KeptSnapshot, Premise, PrivateWrites, RootChange, Transaction};
 pub use writes::Savepoint;
 
 /// The longest key. It leaves room for the marks that an overflow value's pieces add to it.

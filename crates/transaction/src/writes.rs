@@ -210,6 +210,22 @@ impl WriteSet {
         }
     }
 
+    /// Forgets all writes of the keys that are meant. No earlier savepoint can be used afterwards.
+    pub fn forget(&mut self, is_meant: impl Fn(&Pending) -> bool) {
+        let mut index = std::mem::take(&mut self.index);
+        for chunk in &mut index {
+            chunk.retain(|latest| {
+                let goes = is_meant(&self.pending(latest));
+                self.trees[latest.tree as usize].1 -= usize::from(goes);
+                self.key_count -= usize::from(goes);
+                !goes
+            });
+        }
+        let mut is_first = true;
+        index.retain(|chunk| std::mem::take(&mut is_first) || !chunk.is_empty());
+        self.index = index;
+    }
+
     /// The writes within `range`, in ascending order.
     pub fn within<'a>(
         &'a self,

@@ -12,7 +12,7 @@ use conclave_plan::catalog::{Oid, Rights};
 use conclave_plan::memory::Payer;
 use conclave_plan::stop::{Flow, fail};
 use conclave_runtime::Bug;
-use conclave_transaction::LockKind;
+use conclave_transaction::{Lock, LockKind, TreeId};
 use conclave_types::{Level, Member, codec};
 use conclave_value::Value;
 use futures::FutureExt;
@@ -350,6 +350,8 @@ pub async fn all_locks(executor: &mut Executor<'_>) -> Flow<Vec<Listed>> {
             locks.extend(own);
         }
     }
+    // That one orders the commits of the catalog, and is no session's.
+    locks.retain(|it| it.lock != Lock::table(TreeId::ROOT));
     locks.sort_unstable();
     locks.dedup();
     Ok(locks)

@@ -20,8 +20,8 @@ use futures::future::BoxFuture;
 
 use super::Changer;
 use crate::activity::Stage;
+use crate::catalog::{Place, Turn};
 use crate::executor::Executor;
-use crate::large::bulk_transaction::BulkTransaction;
 use crate::large::extents::Cover;
 use crate::large::newcomers::{altered_names, note_names, remarks};
 use crate::locks::held::TransactionLocks;
@@ -386,8 +386,12 @@ impl Settled {
                     Ok(notes) => notes,
                     Err(passes) => break passes,
                 };
+            let turn = match self.changes.is_empty() && self.held.is_empty() {
+                true => None,
+                false => executor.engine.await_turn_for(&mut transaction, Place::Front).await,
+            };
             let outcome = match self.prepare(executor, &mut transaction).await {
-                Ok(true) => commit_through(send, executor, &mut transaction).await,
+                Ok(true) => commit_through(send, executor, (&mut transaction, turn)).await,
                 other => other,
             };
             match outcome {
@@ -421,21 +425,9 @@ impl Settled {
         if !self.let_in.is_empty() && !newcomers.are_unmissed(&catalog, &self.let_in) {
             return Ok(false);
         }
-        let mut coming = Vec::from_iter(self.changes.iter().filter_map(|it| it.new.clone()));
-        let may_renumber = !executor.catalog().has_lost_oids_in_use(&self.base, &catalog);
-        let BulkTransaction { oid_floor: floor, oid_defeats, .. } =
-            executor.work.bulk_transaction();
-        let has_oids =
-            may_renumber && coming.iter_mut().all(|new| catalog.renumber(&self.base, *floor, new));
-        if !has_oids {
-            *floor = catalog.oid_floor_after(&self.base, *oid_defeats);
-            *oid_defeats += 1;
-        }
         let is_held =
             |&target| own.iter().any(|it| it.target == target && it.excludes >= self.excludes);
-        if !has_oids
-            || !self.held.iter().all(is_held)
-            || !executor.catalog().lookups_stand(&self.base, &catalog)
+        if !self.held.iter().all(is_held) || !executor.catalog().lookups_stand(&self.base, &catalog)
         {
             executor.engine.runtime().probe("sql: the catalog changed under a draft");
             return Ok(false);
@@ -466,13 +458,13 @@ impl Settled {
             }
         }
         transaction.adopt(&executor.work.transaction).await?;
-        catalog = catalog.after_oids_of(executor.catalog()).into();
         // All that is old is taken out first, so that no name or oid ever has two owners.
         let going = self.changes.iter().filter_map(|it| it.old.clone());
         let going =
             going.chain(Vec::from_iter(own.into_iter().flat_map(|it| catalog.parts_of(it))));
         let going = going.map(Edit::Remove).chain(announcement);
-        for edit in Vec::from_iter(going.chain(coming.into_iter().map(Edit::Put))) {
+        let coming = self.changes.iter().filter_map(|it| it.new.clone());
+        for edit in Vec::from_iter(going.chain(coming.map(Edit::Put))) {
             catalog = write_change(transaction, &catalog, edit).await?.into();
         }
         note_names(transaction, &locked_out, &self.let_in, catalog.version).await?;
@@ -486,13 +478,14 @@ impl Settled {
 async fn commit_through(
     send: CatalogSender,
     executor: &mut Executor<'_>,
-    transaction: &mut Transaction,
+    (transaction, turn): (&mut Transaction, Option<Turn>),
 ) -> Flow<bool> {
     let (engine, identity) = (executor.engine, executor.identity()?);
     let change = transaction.root_change();
     if !send(engine, (transaction, &mut executor.work.locks), identity).await? {
         transaction.commit().await?;
     }
+    drop(turn);
     engine.database().share(change).await;
     Ok(true)
 }

@@ -479,7 +479,7 @@ impl Changer<'_, '_> {
             table.set_tree(path, self.executor.work.attach(tree)?);
         }
         let name = table.name.clone();
-        self.executor.work.put_object(Object::Table(Arc::new(table))).await?;
+        self.executor.put_object(Object::Table(Arc::new(table))).await?;
         Ok(self.executor.catalog().table(&name)?.clone())
     }
 
@@ -499,7 +499,7 @@ impl Changer<'_, '_> {
             self.executor.watch(&proven, &outcome, |()| Concern::Checks);
         }
         outcome?;
-        self.executor.work.put_object(Object::Table(new)).await
+        self.executor.put_object(Object::Table(new)).await
     }
 
     /// Checks a new foreign key against the rows that there are.

@@ -148,10 +148,7 @@ impl Work {
             self.begin_marking()?;
         }
         match (relation(old), relation(new)) {
-            (_, Some(new)) => {
-                self.attempt.catalog.note_oid_in_use(new.oid);
-                self.log_record(&Record::Relation(new.into()))
-            }
+            (_, Some(new)) => self.log_record(&Record::Relation(new.into())),
             (Some(old), None) => self.log_record(&Record::Unpublished(old.oid)),
             // As with a truncation, no row is written.
             (None, None)

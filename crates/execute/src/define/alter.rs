@@ -216,7 +216,7 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn put_table(&mut self, table: Table) -> Flow<()> {
-        self.executor.work.put_object(Object::Table(Arc::new(table))).await
+        self.executor.put_object(Object::Table(Arc::new(table))).await
     }
 
     async fn add_column(
@@ -471,7 +471,6 @@ impl Definer<'_, '_> {
         for sequence in self.sequences_of(&old.name, |_| true) {
             let owner = sequence.owner.as_ref().map(|(_, column)| (name.to_owned(), *column));
             self.executor
-                .work
                 .put_object(Object::Sequence(Arc::new(Sequence {
                     owner,
                     ..Sequence::clone(&sequence)
@@ -480,7 +479,7 @@ impl Definer<'_, '_> {
         }
         let row = self.catalog().relation(name)?.own_type().expect("a table has one");
         for routine in routines {
-            self.executor.work.put_object(routine.retyped(row)).await?;
+            self.executor.put_object(routine.retyped(row)).await?;
         }
         self.follow_rename(&before, &old.name, name).await
     }

@@ -7,6 +7,7 @@ use conclave_plan::catalog::{Catalog, ColumnDefault, Object, Table, View};
 use conclave_plan::plan::{Expression, Operation};
 use conclave_plan::stop::{Flow, Stop, error, fail, unsupported};
 use conclave_syntax::ast::TypeAction;
+use conclave_types::Level;
 use conclave_value::{Result, Shape, SqlError, SqlState, Type, Value};
 
 use super::literals::relabel;
@@ -77,36 +78,44 @@ impl TypeDefiner<'_, '_> {
         };
         require_no_values(self.executor.catalog(), name)?;
         let new = self.intern(old.oid(), name, shape)?;
-        self.executor.work.put_object(Object::Type(new)).await
+        self.executor.put_object(Object::Type(new)).await
     }
 
-    /// Stored rows and stored texts spell out their labels, so all that have the type are written anew.
+    /// Stored texts spell out their labels, and so are written anew. So are the rows of a table whose formulas read a label,
+    /// and before level 7 those of any table that has the type.
     async fn rename_label(&mut self, new: Type, labels: [&str; 2]) -> Flow<()> {
         let before = self.executor.work.attempt.catalog.clone();
         let is_it = |base: Type| base.element().unwrap_or(base) == new;
-        let mut users = Vec::new();
-        for user in before.objects() {
+        let (mut users, level) = (Vec::new(), self.executor.work.transaction.level());
+        let from = labels[0].to_owned();
+        let may_be_user = move |it: &Object| {
+            it.types().into_iter().any(|it| has_within(it, new))
+                || it.clone().texts_mut().iter().any(|text| may_spell(text, &from))
+        };
+        let candidates = before.search(may_be_user);
+        for user in &candidates {
             self.executor.tick().await?;
-            let has_it = user.types().into_iter().any(is_it);
+            let has_rows_to_write = matches!(user, Object::Table(table)
+                if level < Level::V0_7 || reads_labels(table, new));
             // Within a row's type it is out of reach, and so is a literal of that.
             let hides_it = |base: Type| !is_it(base) && has_within(base, new);
-            if matches!(user, Object::Table(_)) && user.types().into_iter().any(hides_it) {
+            if has_rows_to_write && user.types().into_iter().any(hides_it) {
                 unsupported!("renaming a label that {} has within a composite value", user.title());
             }
             let mut renewed = user.retyped(new);
             let is_respelt = respell_label(&before, (user, &mut renewed), new, labels)?;
-            users.extend(
-                (is_respelt || has_it && matches!(user, Object::Table(_)))
-                    .then_some((user, renewed)),
-            );
+            let is_rewritten = has_rows_to_write && user.types().into_iter().any(is_it);
+            users.extend((is_respelt || is_rewritten).then_some((user, renewed, is_rewritten)));
         }
-        for (user, renewed) in users {
+        for (user, renewed, is_rewritten) in users {
             let (Object::Table(old), Object::Table(table)) = (user, &renewed) else {
-                self.executor.work.put_object(renewed).await?;
+                self.executor.put_object(renewed).await?;
                 continue;
             };
             let (mut table, mut values) = (Table::clone(table), Vec::new());
-            for (at, column) in old.live_columns().filter(|it| is_it(it.1.declared.base)) {
+            for (at, column) in
+                old.live_columns().filter(|it| is_rewritten && is_it(it.1.declared.base))
+            {
                 let operands = vec![Expression::slot(at, column.declared)];
                 values.push((
                     at,
@@ -121,7 +130,7 @@ impl TypeDefiner<'_, '_> {
                     .map_err(refuse_broken_check)?,
             }
         }
-        self.executor.work.put_object(Object::Type(new)).await
+        self.executor.put_object(Object::Type(new)).await
     }
 
     pub(super) async fn rename_view_column(
@@ -138,7 +147,7 @@ impl TypeDefiner<'_, '_> {
             }
             [Some(at), None] => to.clone_into(&mut view.columns[at].name),
         }
-        self.executor.work.put_object(Object::View(Arc::new(view))).await
+        self.executor.put_object(Object::View(Arc::new(view))).await
     }
 }
 
@@ -156,9 +165,29 @@ fn refuse_broken_check(stop: Stop) -> Stop {
 }
 
 /// Whether it is `inner`, or has that as an element or a field at any depth.
-fn has_within(base: Type, inner: Type) -> bool {
+pub(super) fn has_within(base: Type, inner: Type) -> bool {
     let base = base.element().unwrap_or(base);
     base == inner || base.fields().into_iter().flatten().any(|it| has_within(it.1.base, inner))
+}
+
+/// Its strings may be spelt with escapes.
+fn may_spell(text: &str, label: &str) -> bool {
+    text.contains(label) || text.contains('\\') || label.contains(['\'', '"'])
+}
+
+/// Whether a check, an index or a generated column does more with a value of the enum than to compare it.
+fn reads_labels(table: &Table, base: Type) -> bool {
+    let indexed = table.indexes.iter().flat_map(|it| it.expressions.iter().chain(&it.predicate));
+    let formulas = table.checks.iter().map(|it| &it.condition).chain(indexed).map(|it| &it.bound);
+    let reads_one = |part: &Expression| {
+        let may = match part.operation {
+            Operation::Function(function) => function.comparison().is_none(),
+            Operation::Cast(_) => !has_within(part.base(), base),
+            _ => false,
+        };
+        may && part.operands.iter().any(|it| has_within(it.base(), base))
+    };
+    formulas.chain(table.generated.iter().map(|it| &it.1)).any(|it| it.any(&reads_one))
 }
 
 /// Has the texts of `renewed`, which are those of `old`, spell the label of the enum `base` anew. Returns whether any did.
@@ -168,11 +197,7 @@ fn respell_label(
     base: Type,
     [from, to]: [&str; 2],
 ) -> Result<bool> {
-    // Their strings may be spelt with escapes.
-    let may_have_it = |text: &&mut String| {
-        text.contains(from) || text.contains('\\') || from.contains(['\'', '"'])
-    };
-    if !renewed.texts_mut().iter().any(may_have_it) {
+    if !renewed.texts_mut().iter().any(|text| may_spell(text, from)) {
         return Ok(false);
     }
     let (all, mut is_respelt) = (literals_of(catalog, old)?, false);

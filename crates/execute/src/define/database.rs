@@ -57,7 +57,7 @@ impl AccessDefiner<'_, '_> {
         if from == to {
             fail!(DUPLICATE_DATABASE, "database \"{to}\" already exists");
         }
-        self.executor.work.put_object(Object::Database(to.into())).await
+        self.executor.put_object(Object::Database(to.into())).await
     }
 
     pub(super) async fn set_default(&mut self, statement: &SetDefault) -> Flow<&'static str> {
@@ -82,7 +82,7 @@ impl AccessDefiner<'_, '_> {
             self.drop_defaults(audience).await?;
         } else {
             let defaults = Arc::new(Defaults { audience, settings });
-            self.executor.work.put_object(Object::Defaults(defaults)).await?;
+            self.executor.put_object(Object::Defaults(defaults)).await?;
         }
         let is_of_database = *role == WhichRole::All && database.is_some();
         Ok(if is_of_database { "ALTER DATABASE" } else { "ALTER ROLE" })

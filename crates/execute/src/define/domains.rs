@@ -27,7 +27,7 @@ impl TypeDefiner<'_, '_> {
         let mut domain =
             Domain { oid: NEW_OID, name, over, not_null: false, default, checks: Vec::new() };
         actions.iter().try_for_each(|action| self.apply_to_domain(&mut domain, action))?;
-        self.executor.work.put_object(Object::Domain(Arc::new(domain))).await
+        self.executor.put_object(Object::Domain(Arc::new(domain))).await
     }
 
     pub(super) async fn alter_domain(&mut self, name: &str, action: &DomainAction) -> Flow<()> {
@@ -48,11 +48,14 @@ impl TypeDefiner<'_, '_> {
             };
             let mut added = domain.clone();
             added.checks.retain(|check| !is_known(check));
-            for table in Vec::from_iter(self.executor.catalog().tables().cloned()) {
+            // Through another domain too.
+            let has_domain = |it: &Object| it.declarations().iter().any(|it| it.domain().is_some());
+            for user in self.executor.catalog().search(has_domain) {
+                let Object::Table(table) = user else { continue };
                 self.verify_columns(&table, &added).await?;
             }
         }
-        self.executor.work.put_object(Object::Domain(Arc::new(domain))).await
+        self.executor.put_object(Object::Domain(Arc::new(domain))).await
     }
 
     fn apply_to_domain(&mut self, domain: &mut Domain, action: &DomainAction) -> Flow<()> {
@@ -133,10 +136,11 @@ impl TypeDefiner<'_, '_> {
     }
 
     pub(super) async fn drop_users_of_domain(&mut self, gone: &Domain, cascade: bool) -> Flow<()> {
-        let is_it = |it: DeclaredType| it.domain() == gone.declared().domain();
-        let is_user = |user: &&Object| user.declarations().into_iter().any(is_it);
+        let domain = gone.declared().domain();
+        let is_it = move |it: DeclaredType| it.domain() == domain;
+        let is_user = move |user: &Object| user.declarations().into_iter().any(is_it);
         loop {
-            let Some(user) = self.executor.catalog().objects().find(is_user).cloned() else {
+            let Some(user) = self.executor.catalog().search(is_user).into_iter().next() else {
                 return Ok(());
             };
             match &user {

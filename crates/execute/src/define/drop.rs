@@ -255,12 +255,8 @@ impl Definer<'_, '_> {
                 if current.is_some_and(|it| *it.name == role.name) {
                     fail!(OBJECT_IN_USE, "current user cannot be dropped");
                 }
-                self.catalog().note_all_absent();
-                if let Some(granted) = self
-                    .catalog()
-                    .objects_of_database()
-                    .find(|object| object.grants().is_some_and(|grants| grants.mention(&role.name)))
-                {
+                self.catalog().note_any_absent();
+                if let Some(granted) = self.catalog().object_that_mentions(&role.name) {
                     let error = depended_on(&what, &format!("a privilege on {}", granted.title()));
                     return Err(error.with_hint("Revoke its privileges first.").into());
                 }

@@ -82,7 +82,7 @@ impl Definer<'_, '_> {
             return self.executor.notice(Severity::Warning, warning);
         }
         let created = CreatedExtension { name: name.to_owned(), schema };
-        self.executor.work.put_object(Object::Extension(created.into())).await
+        self.executor.put_object(Object::Extension(created.into())).await
     }
 
     /// Returns whether `CREATE EXTENSION` had recorded it.

@@ -72,19 +72,18 @@ impl AccessDefiner<'_, '_> {
             (_, false) if !is_option => groups.remove(group),
             _ => groups.insert(group.to_owned(), is_granted && is_option),
         };
-        self.executor.work.put_object(Object::Role(Arc::new(role))).await?;
+        self.executor.put_object(Object::Role(Arc::new(role))).await?;
         self.follow_groups_of(member).await
     }
 
     /// Must follow a change of the role's groups or of whether it inherits, or its end. That changes its members too.
     pub(super) async fn follow_groups_of(&mut self, name: &str) -> Flow<()> {
         let catalog = self.executor.work.attempt.catalog.clone();
-        for role in catalog.roles().filter(|it| it.is_member_of(name)) {
+        for role in &catalog.members_of(name) {
             self.executor.tick().await?;
             let details = catalog.details_with_groups(role)?;
             if details != role.details {
                 self.executor
-                    .work
                     .put_object(Object::Role(Arc::new(Role { details, ..Role::clone(role) })))
                     .await?;
             }
@@ -95,10 +94,12 @@ impl AccessDefiner<'_, '_> {
     /// For a group that has been dropped.
     pub(super) async fn dismiss_members_of(&mut self, group: &str) -> Flow<()> {
         let catalog = self.executor.work.attempt.catalog.clone();
-        for member in catalog.roles().filter(|it| it.details.groups.contains_key(group)) {
+        for member in
+            catalog.members_of(group).iter().filter(|it| it.details.groups.contains_key(group))
+        {
             let mut member = Role::clone(member);
             member.details.groups.remove(group);
-            self.executor.work.put_object(Object::Role(Arc::new(member))).await?;
+            self.executor.put_object(Object::Role(Arc::new(member))).await?;
         }
         self.follow_groups_of(group).await
     }

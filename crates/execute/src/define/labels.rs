@@ -74,7 +74,7 @@ impl Definer<'_, '_> {
             }))
         });
         match (comment, self.catalog().object(&ObjectKey::Comment(oid, column)).cloned()) {
-            (Some(new), _) => self.executor.work.put_object(new).await,
+            (Some(new), _) => self.executor.put_object(new).await,
             (None, Some(old)) => self.executor.work.remove_object(&old).await,
             (None, None) => Ok(()),
         }
@@ -156,7 +156,6 @@ impl Definer<'_, '_> {
                 self.claim_name(&name, false)?;
                 self.executor.work.remove_object(&Object::View(old.clone())).await?;
                 self.executor
-                    .work
                     .put_object(Object::View(Arc::new(View {
                         name: name.clone(),
                         ..View::clone(&old)
@@ -171,7 +170,6 @@ impl Definer<'_, '_> {
         self.claim_name(&name, false)?;
         self.executor.work.remove_object(&Object::Sequence(old.clone())).await?;
         self.executor
-            .work
             .put_object(Object::Sequence(Arc::new(Sequence {
                 name: name.clone(),
                 ..Sequence::clone(&old)

@@ -303,7 +303,7 @@ impl Definer<'_, '_> {
     /// Stores an object whose texts have followed a change of something else.
     pub(super) async fn put_user(&mut self, object: Object) -> Flow<()> {
         let Object::Table(table) = object else {
-            return self.executor.work.put_object(object).await;
+            return self.executor.put_object(object).await;
         };
         self.executor.await_access(&table).await?;
         self.put_table(Table::clone(&table)).await

@@ -31,7 +31,7 @@ mod types;
 mod views;
 
 use conclave_plan::bind::tables_of_view;
-use conclave_plan::catalog::{Catalog, Object, beside};
+use conclave_plan::catalog::{Catalog, Object, Oid, beside, is_temporary, schema_name};
 use conclave_plan::plan::{Body, Plan};
 use conclave_plan::protocol::{Outcome, Severity};
 use conclave_plan::stop::{Flow, error, fail, unsupported};
@@ -43,6 +43,7 @@ use conclave_value::SqlError;
 use self::meanings::Fate;
 pub use self::names::{TextKind, resolve_text};
 pub use self::objects::store_vintages;
+pub(crate) use self::quota::ROLE_BYTES_MAX;
 use crate::change::Changer;
 use crate::executor::{Executor, Frame};
 use crate::notify;
@@ -60,6 +61,17 @@ struct AccessDefiner<'e, 'a> {
 /// The part of a [`Definer`] for domains, other types and schemas.
 struct TypeDefiner<'e, 'a> {
     executor: &'e mut Executor<'a>,
+}
+
+impl Executor<'_> {
+    pub(crate) async fn put_object(&mut self, object: Object) -> Flow<()> {
+        self.work.put_object(self.engine, object).await
+    }
+
+    /// For an object with this key, whose identifier is needed before it can be put.
+    async fn next_oid(&mut self, key: &str) -> Flow<Oid> {
+        Ok(self.work.free_oids(self.engine, 1, is_temporary(schema_name(key))).await?[0])
+    }
 }
 
 impl<'e, 'a> Definer<'e, 'a> {

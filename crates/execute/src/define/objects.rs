@@ -200,8 +200,10 @@ impl Definer<'_, '_> {
     }
 
     pub(super) async fn create_routine(&mut self, create: &ast::CreateRoutine) -> Flow<()> {
+        let oid = self.executor.next_oid(&create.name).await?;
         let make = |catalog: &Catalog| {
-            let mut routine = routine_of(catalog, create, self.executor.work.transaction.level())?;
+            let level = self.executor.work.transaction.level();
+            let mut routine = routine_of(catalog, create, oid, level)?;
             if let Some(options) = &create.aggregate {
                 make_aggregate(catalog, &mut routine, options)?;
             }
@@ -267,7 +269,7 @@ impl Definer<'_, '_> {
             None => Source::parse(routine.clone()).validate(self.catalog()),
         };
         self.executor.interrupts().run(validate)??;
-        self.executor.work.put_object(Object::Routine(routine.clone())).await?;
+        self.executor.put_object(Object::Routine(routine.clone())).await?;
         self.check_body(&routine)
     }
 
@@ -288,7 +290,7 @@ impl Definer<'_, '_> {
     pub(super) async fn put_view(&mut self, mut view: View, context: &Context) -> Flow<()> {
         let (bound, basis) = self.catalog().derive(|it| bind_stored_view(it, &view, context));
         view.uses = bound.map(|()| basis.names().cloned().collect())?;
-        self.executor.work.put_object(Object::View(Arc::new(view))).await
+        self.executor.put_object(Object::View(Arc::new(view))).await
     }
 }
 
@@ -380,7 +382,12 @@ fn require_same_calls(old: &Routine, new: &Routine) -> Flow<()> {
     Ok(())
 }
 
-fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine, level: Level) -> Flow<Routine> {
+fn routine_of(
+    catalog: &Catalog,
+    create: &ast::CreateRoutine,
+    oid: Oid,
+    level: Level,
+) -> Flow<Routine> {
     /// PostgreSQL allows 100 inputs, and as many outputs as a query can have.
     const PARAMETERS_MAX: usize = 100 + 1664;
     if create.parameters.len() > PARAMETERS_MAX {
@@ -420,7 +427,6 @@ fn routine_of(catalog: &Catalog, create: &ast::CreateRoutine, level: Level) -> F
     }
     let returned = create.returns.as_ref().map(|it| catalog.declared(it)).transpose()?;
     domains.extend(returned.and_then(|it| it.domain()).map(|it| (parameters.len(), it)));
-    let oid = catalog.next_oid()?;
     Ok(Routine {
         oid,
         id: RoutineId::of(oid),

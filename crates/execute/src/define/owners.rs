@@ -127,7 +127,7 @@ impl Definer<'_, '_> {
                 self.sequences_of(&table.name, |_| true).into_iter().map(Object::Sequence)
             {
                 sequence.give_to(role);
-                self.executor.work.put_object(sequence).await?;
+                self.executor.put_object(sequence).await?;
             }
         }
         object.give_to(role);
@@ -173,12 +173,12 @@ impl Definer<'_, '_> {
             }
             roles.push(role);
         }
-        self.catalog().note_all_absent();
-        let is_owned = |it: &&Object| {
-            it.owner().is_some_and(|owner| roles.iter().any(|it| it == owner))
+        self.catalog().note_any_absent();
+        let owners = roles.clone();
+        let owned = self.catalog().search(move |it| {
+            it.owner().is_some_and(|owner| owners.iter().any(|it| it == owner))
                 && !matches!(it.key(), ObjectKey::Acl(Securable::Future { .. }))
-        };
-        let owned = Vec::from_iter(self.catalog().objects().filter(is_owned).cloned());
+        });
         owned.iter().try_for_each(|it| self.require_owner(it))?;
         Ok((roles, owned))
     }
@@ -239,7 +239,12 @@ impl Definer<'_, '_> {
     async fn revoke_everything(&mut self, roles: &[String]) -> Flow<()> {
         let catalog = self.executor.work.attempt.catalog.clone();
         let oids = Vec::from_iter(roles.iter().filter_map(|it| catalog.role(it)).map(|it| it.oid));
-        for object in catalog.objects() {
+        let (names, owners) = (roles.to_vec(), oids.clone());
+        let is_concerned = move |it: &Object| {
+            it.grants().is_some_and(|own| names.iter().any(|it| own.mention(it)))
+                || matches!(it.key(), ObjectKey::Acl(Securable::Future { owner, .. }) if owners.contains(&owner))
+        };
+        for object in &catalog.search(is_concerned) {
             if matches!(object.key(), ObjectKey::Acl(Securable::Future { owner, .. }) if oids.contains(&owner))
             {
                 self.executor.work.remove_object(object).await?;

@@ -143,7 +143,7 @@ impl Definer<'_, '_> {
 
     async fn put_publication(&mut self, publication: Publication, tables: &[String]) -> Flow<()> {
         let name = publication.name.clone();
-        self.executor.work.put_object(Object::Publication(publication.into())).await?;
+        self.executor.put_object(Object::Publication(publication.into())).await?;
         let stored = self.catalog().publication(&name)?.clone();
         self.set_membership(tables, &stored, true).await
     }
@@ -165,7 +165,7 @@ impl Definer<'_, '_> {
             let own = &mut Arc::make_mut(&mut table).publishing.publications;
             own.retain(|it| it.oid != publication.oid);
             own.extend(is_member.then(|| publication.clone()));
-            self.executor.work.put_object(Object::Table(table)).await?;
+            self.executor.put_object(Object::Table(table)).await?;
             self.executor.tick().await?;
         }
         Ok(())

@@ -22,7 +22,7 @@ const REST_PER_BYTE: Duration = Duration::from_nanos(100);
 const REST_PER_EFFORT: Duration = Duration::from_micros(1);
 const EFFORT_MAX: usize = 2 << 20;
 /// Of the catalog, for what one role owns: about 8,000 small tables.
-const ROLE_BYTES_MAX: usize = 32 << 20;
+pub(crate) const ROLE_BYTES_MAX: usize = 32 << 20;
 
 impl Definer<'_, '_> {
     /// A password has a rest of its own. Who may empty another's table has been trusted with that.

@@ -98,7 +98,7 @@ impl AccessDefiner<'_, '_> {
                 .transpose()?;
             self.executor.note_copied(password.map_or(0, |_| HASHED_BYTES));
         }
-        self.executor.work.put_object(Object::Role(Arc::new(role))).await
+        self.executor.put_object(Object::Role(Arc::new(role))).await
     }
 }
 

@@ -50,7 +50,7 @@ impl Definer<'_, '_> {
         if new.is_polymorphic() {
             new.only_query()?;
         }
-        self.executor.work.put_object(Object::Routine(Arc::new(new))).await
+        self.executor.put_object(Object::Routine(Arc::new(new))).await
     }
 
     /// Gives it the key `renamed`. Triggers and stored texts follow it.
@@ -83,7 +83,7 @@ impl Definer<'_, '_> {
         let users = Vec::from_iter(self.catalog().dependents(from).cloned());
         let keys = Vec::from_iter(users.iter().map(Object::key));
         self.executor.work.remove_object(&object).await?;
-        self.executor.work.put_object(Object::Routine(Arc::new(new))).await?;
+        self.executor.put_object(Object::Routine(Arc::new(new))).await?;
         for mut user in users.into_iter().filter(|it| it.key() != object.key()) {
             for text in user.texts_mut() {
                 *text = conclave_syntax::rewrite(text, respell)?;

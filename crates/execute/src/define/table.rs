@@ -64,7 +64,7 @@ impl Definer<'_, '_> {
         for path in table.paths() {
             table.set_tree(path, self.executor.empty_tree("table", allowance).await?);
         }
-        self.executor.work.put_object(Object::Table(Arc::new(table))).await
+        self.executor.put_object(Object::Table(Arc::new(table))).await
     }
 
     pub(super) async fn create_table_as(

@@ -77,7 +77,6 @@ pub(super) fn require_lasting_types(catalog: &Catalog, before: &Catalog) -> Resu
 impl Work {
     /// The session's tables that a commit must drop or empty.
     pub fn tables_ending_with_commit(&self) -> Vec<Arc<Table>> {
-        let Some(schema) = self.attempt.catalog.temporary_schema() else { return Vec::new() };
         // A change in bulk leaves no trace in `written`.
         let may_have_rows = |table: &Table| {
             self.attempt.catalog.is_private
@@ -90,7 +89,7 @@ impl Work {
             }
             _ => None,
         };
-        self.attempt.catalog.relations_from(&Schema::key(schema)).filter_map(ending).collect()
+        self.attempt.catalog.temporary_relations().into_iter().filter_map(ending).collect()
     }
 }
 
@@ -141,7 +140,9 @@ impl Definer<'_, '_> {
         let (name, host) = (name.to_string(), Some(self.executor.engine.database().me()));
         let mut grants = Grants::default();
         grants.set(Grants::EVERYONE, conclave_syntax::ast::Privilege::Usage, true);
-        work.put_object(Object::Schema(Arc::new(Schema { oid: NEW_OID, name, grants, host }))).await
+        self.executor
+            .put_object(Object::Schema(Arc::new(Schema { oid: NEW_OID, name, grants, host })))
+            .await
     }
 
     /// `DISCARD TEMP`.

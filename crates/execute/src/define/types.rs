@@ -9,6 +9,7 @@ use conclave_syntax::ast;
 use conclave_syntax::ast::TypeDefinition;
 use conclave_value::{Labeled, Shape, Type, UserType, Value};
 
+use super::alter_type::has_within;
 use super::drop::{depended_on, refuse_to_drop};
 use super::{Definer, TypeDefiner};
 use crate::large::bulk_transaction::Filler;
@@ -59,12 +60,13 @@ impl TypeDefiner<'_, '_> {
         if let Some(twice) = names.into_iter().find(|name| !seen.insert(*name)) {
             fail!(DUPLICATE_COLUMN, "\"{twice}\" specified more than once");
         }
-        let defined = self.intern(self.executor.catalog().next_oid()? + 1, name, shape)?;
+        let oid = self.executor.next_oid(name).await?;
+        let defined = self.intern(oid + 1, name, shape)?;
         // Its text could bring in any value.
         if Object::Type(defined).declarations().iter().any(|it| it.domain().is_some()) {
             unsupported!("a domain in a composite type");
         }
-        self.executor.work.put_object(Object::Type(defined)).await?;
+        self.executor.put_object(Object::Type(defined)).await?;
         Definer::new(self.executor).claim_type(name).await.map(|()| "CREATE TYPE")
     }
 
@@ -98,7 +100,7 @@ impl TypeDefiner<'_, '_> {
         }
         labels.insert(position, labeled(rank, label)?);
         let new = self.intern(oid, name, Shape::Enum(labels))?;
-        self.executor.work.put_object(Object::Type(new)).await
+        self.executor.put_object(Object::Type(new)).await
     }
 
     pub(super) async fn rename_type(&mut self, old: Type, name: &str) -> Flow<()> {
@@ -109,13 +111,19 @@ impl TypeDefiner<'_, '_> {
         }
         let new = UserType::new(*oid, name, shape.clone()).intern();
         self.executor.work.remove_object(&Object::Type(old)).await?;
-        self.executor.work.put_object(Object::Type(new)).await?;
+        self.executor.put_object(Object::Type(new)).await?;
         let respell = |text: &mut String| {
             let spell = |key: &str| spell_fully(if key == from { name } else { key });
             before.respell(text, spell).map(|respelt| *text = respelt)
         };
         let has_it = |text: &String| text.contains(&spell_fully(from));
-        for object in before.objects().filter(|it| it.oid() + 1 != *oid) {
+        let (own, spelt) = (*oid, spell_fully(from));
+        let may_use_it = move |it: &Object| {
+            it.oid() + 1 != own
+                && (it.prerequisites().contains(&&**from)
+                    || it.clone().texts_mut().iter().any(|text| text.contains(&spelt)))
+        };
+        for object in before.search(may_use_it) {
             // An earlier one may have changed it.
             let Some(object) = self.executor.catalog().object(&object.key()) else { continue };
             let (is_user, mut renewed) =
@@ -129,7 +137,7 @@ impl TypeDefiner<'_, '_> {
                     Object::View(view) => Arc::make_mut(view).uses.push(name.to_owned()),
                     _ => {}
                 }
-                self.executor.work.put_object(renewed).await?;
+                self.executor.put_object(renewed).await?;
             }
         }
         Ok(())
@@ -178,10 +186,12 @@ impl TypeDefiner<'_, '_> {
         fields.retain(|(_, it)| it.base.user().is_none_or(|it| it.oid != gone.oid() + 1));
         let new = UserType::new(old.oid(), composite.name(), Shape::Row(fields)).intern();
         // The rows first, while their tables still say how to read them.
-        for table in Vec::from_iter(self.executor.catalog().tables().cloned()) {
+        let has_it = move |it: &Object| it.types().into_iter().any(|it| has_within(it, new));
+        for user in self.executor.catalog().search(has_it) {
+            let Object::Table(table) = user else { continue };
             Box::pin(self.drop_stored_fields(&table, new, gone)).await?;
         }
-        self.executor.work.put_object(Object::Type(new)).await
+        self.executor.put_object(Object::Type(new)).await
     }
 
     /// Writes the table anew if it has values of an earlier version of `composite`, at any depth.
@@ -256,7 +266,7 @@ impl TypeDefiner<'_, '_> {
         }
         let grants = Definer::new(self.executor).new_grants_of(owner, Class::Schema, None);
         let schema = Schema { oid: NEW_OID, name: name.to_owned(), grants, host: None };
-        self.executor.work.put_object(Object::Schema(Arc::new(schema))).await
+        self.executor.put_object(Object::Schema(Arc::new(schema))).await
     }
 }
 
@@ -275,7 +285,11 @@ fn with_version(base: Type, new: Type) -> Type {
 }
 
 pub(super) fn contents_of(catalog: &Catalog, schema: &str) -> Vec<Object> {
-    let is_inside = |object: &&Object| {
+    if !is_temporary(schema) {
+        catalog.note_any_absent();
+    }
+    let schema = schema.to_owned();
+    catalog.search(move |object| {
         matches!(
             object,
             Object::Table(_)
@@ -285,9 +299,5 @@ pub(super) fn contents_of(catalog: &Catalog, schema: &str) -> Vec<Object> {
                 | Object::Type(_)
                 | Object::Domain(_)
         ) && schema_name(object.name()) == schema
-    };
-    if !conclave_plan::catalog::is_temporary(schema) {
-        catalog.note_all_absent();
-    }
-    catalog.objects().filter(is_inside).cloned().collect()
+    })
 }

@@ -183,11 +183,9 @@ impl Executor<'_> {
             && self.authority.present.as_ref().is_none_or(|it| test(self.rights_in(it), it))
     }
 
-    /// The object as `catalog` has it. One that the transaction has made may share its identifier with another there.
+    /// The object as `catalog` has it, unless the transaction has made it.
     pub(crate) fn counterpart<'o>(&self, object: &'o Object, catalog: &'o Catalog) -> &'o Object {
-        let base = self.work.bulk_transaction.as_ref().map(|it| &it.base);
-        let is_new = base.is_some_and(|it| it.owner_of(object.oid()).is_none());
-        catalog.owner_of(object.oid()).filter(|_| !is_new).unwrap_or(object)
+        catalog.owner_of(object.oid()).unwrap_or(object)
     }
 
     /// Must precede code that was bound on this basis, since it may have an owner's rights.

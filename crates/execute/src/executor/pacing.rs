@@ -68,7 +68,12 @@ impl<'a> Executor<'a> {
         Either::Left(ready(if is_due { self.check_interrupts() } else { Ok(()) }))
     }
 
-    /// The same, unless there would be more to do than to count.
+    /// They wrap around.
+    pub(crate) fn ticks(&self) -> u32 {
+        self.pacing.ticks
+    }
+
+    /// Like [`Self::tick`], unless there would be more to do than to count.
     #[inline]
     pub(crate) fn try_tick(&mut self) -> bool {
         self.note_copied(fuel::take());
@@ -119,6 +124,7 @@ impl<'a> Executor<'a> {
     }
 
     async fn pause_in_loop(&mut self) -> Flow<()> {
+        self.engine.runtime().probe("sql: a loop paused");
         self.pause().await?;
         let Some(deadline) = self.deadline.filter(|_| self.origin.is_some()) else { return Ok(()) };
         let left = deadline.duration_since(self.engine.runtime().now());

@@ -57,10 +57,6 @@ pub struct BulkTransaction {
     pub(crate) feed_order: FeedOrder,
     pub(crate) late_locks: LateLocks,
     pub(crate) extents: Extents,
-    /// Its objects get identifiers above this. It commits them only if others have stayed at or below it.
-    pub oid_floor: Oid,
-    /// How often they have not.
-    pub oid_defeats: u32,
 
     // The rest belongs to one run.
     /// The catalog of its first snapshot.
@@ -432,14 +428,8 @@ impl Work {
     }
 
     pub(crate) async fn begin_bulk_transaction(&mut self) -> Flow<()> {
-        let BulkTransaction {
-            attempts,
-            table_locks_first,
-            reads_others,
-            oid_floor,
-            oid_defeats,
-            ..
-        } = *self.bulk_transaction();
+        let BulkTransaction { attempts, table_locks_first, reads_others, .. } =
+            *self.bulk_transaction();
         let newcomers = std::mem::take(&mut self.bulk_transaction().newcomers);
         let feed_order = std::mem::take(&mut self.bulk_transaction().feed_order);
         let mut late_locks = std::mem::take(&mut self.bulk_transaction().late_locks);
@@ -454,8 +444,6 @@ impl Work {
             reads_others,
             newcomers,
             feed_order,
-            oid_floor,
-            oid_defeats,
             ..BulkTransaction::default()
         };
         Ok(self.transaction.begin_bulk_transaction(!table_locks_first).await?)

@@ -3,8 +3,8 @@
 //! A comparison is made as soon as its columns are there, so most rows that fail one are left half
 //! read. It cannot fail itself, so making it early changes no answer.
 
-use conclave_plan::catalog::Table;
-use conclave_plan::plan::{Expression, Scan, Slot};
+use conclave_plan::catalog::{Table, renew_labels};
+use conclave_plan::plan::{Expression, Scan, Slot, has_enum};
 use conclave_value::{Result, Type, Value, key, row};
 
 const TESTS_MAX: usize = 32;
@@ -14,6 +14,8 @@ enum Step {
     Key(Slot, Type),
     /// With the value of rows that were written before the column was added, and the number of later columns.
     Take(Slot, Value, usize),
+    /// Follows the step that takes a value with an enum in it.
+    RenewLabels(Slot, Type),
     Skip,
     Test(usize),
 }
@@ -28,6 +30,7 @@ impl Step {
     fn slot(&self) -> Option<Slot> {
         match *self {
             Self::OpaqueKey(slot) | Self::Key(slot, _) | Self::Take(slot, ..) => Some(slot),
+            Self::RenewLabels(slot, _) => Some(slot),
             Self::Skip | Self::Test(_) => None,
         }
     }
@@ -44,16 +47,16 @@ impl Decoder {
         }
         let keys = table.key[..through_last(&table.key)].iter();
         steps.extend(keys.map(|&at| Step::Key(scan.base + at, table.columns[at].declared.base)));
-        steps.extend(table.stored[..through_last(&table.stored)].iter().zip(1..).map(
-            |(&at, count)| match scan.wanted[at] {
-                true => Step::Take(
-                    scan.base + at,
-                    table.columns[at].missing.clone(),
-                    table.stored.len() - count,
-                ),
+        for (&at, count) in table.stored[..through_last(&table.stored)].iter().zip(1..) {
+            let (slot, column) = (scan.base + at, &table.columns[at]);
+            steps.push(match scan.wanted[at] {
+                true => Step::Take(slot, column.missing.clone(), table.stored.len() - count),
                 false => Step::Skip,
-            },
-        ));
+            });
+            if scan.wanted[at] && has_enum(column.declared.base, &|_| true) {
+                steps.push(Step::RenewLabels(slot, column.declared.base));
+            }
+        }
         let mut others = Vec::new();
         for (position, condition) in scan.filter.iter().enumerate().rev() {
             let is_read =
@@ -85,6 +88,7 @@ impl Decoder {
                     row::decode_into(&mut value, &mut slots[*slot])?;
                     Table::refuse_stray_age(value, *later)?;
                 }
+                Step::RenewLabels(slot, base) => renew_labels(&mut slots[*slot], *base)?,
                 Step::Skip if value.is_empty() => {}
                 Step::Skip => row::skip(&mut value)?,
                 Step::Key(slot, base) => slots[*slot] = key::decode(*base, &mut key)?,

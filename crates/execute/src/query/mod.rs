@@ -11,6 +11,7 @@ mod parallel;
 mod partition;
 mod ready;
 mod recursion;
+mod rescan;
 mod returned;
 mod rows;
 mod scan;

@@ -19,6 +19,7 @@ use super::hash_join::{HashState, next_match, next_of_hash};
 use super::join::{LoopState, next_of_loop};
 use super::parallel::Gather;
 use super::recursion::{RecursionState, next_of_recursion};
+use super::rescan::{RescanState, next_of_rescan};
 use super::returned::read_returned;
 use super::scan::{ScanState, find_point, locks_as_it_reads, next_of_scan};
 use super::sort::{Sorted, next_sorted};
@@ -53,6 +54,7 @@ pub enum Cursor {
     Recursion(Box<RecursionState>),
     Sorted(Box<Sorted>),
     Adaptive(Box<AdaptiveState>),
+    Rescan(Box<RescanState>),
     /// The input's cursor, and how many rows are left or which branch it is in.
     Counted(Box<(Cursor, u64)>),
     /// In one branch only.
@@ -184,6 +186,7 @@ fn next_of_other<'s>(
         Node::Join(join) => Box::pin(next_of_hash(executor, (node, join), cursor, frame)),
         Node::Matches { result, .. } => Box::pin(next_match(executor, *result, frame)),
         Node::Adaptive(query) => Box::pin(next_of_adaptive(executor, (node, query), cursor, frame)),
+        Node::Rescan(rescan) => Box::pin(next_of_rescan(executor, rescan, cursor, frame)),
         Node::Aggregate(grouping) => {
             Box::pin(next_group(executor, (node, grouping), cursor, frame))
         }

@@ -17,11 +17,23 @@ use crate::Engine;
 use crate::executor::{Executor, Frame};
 use crate::spill::{KeyTable, Record, hash, take_value};
 
-/// A subquery's result.
+/// A subquery's result, or what else a statement keeps for the next run of a node.
 #[derive(Clone)]
 pub enum Memo {
     Value(Value),
     Rows(Arc<RowSet>),
+    Runs(Box<super::rescan::Runs>),
+    Right(Arc<super::hash_join::Table>),
+}
+
+impl Frame {
+    pub(super) fn memo_at(&mut self, address: usize) -> Option<&mut Memo> {
+        self.memos.iter_mut().find(|it| it.0 == address).map(|it| &mut it.1)
+    }
+
+    pub(super) fn remember(&mut self, address: usize, memo: Memo) {
+        self.memos.push((address, memo));
+    }
 }
 
 impl Memo {
@@ -136,6 +148,7 @@ pub async fn subquery(
     Ok(match memo {
         Memo::Value(value) => value.clone(),
         Memo::Rows(rows) => rows.quantify(tests, all, &left, executor).await?,
+        Memo::Runs(_) | Memo::Right(_) => unreachable!("the address is that of a subquery"),
     })
 }
 
@@ -149,7 +162,7 @@ pub(super) async fn members(
         Memo::Rows(rows) => {
             Ok(rows.without_nulls.iter().map(|it| values_of(it).swap_remove(place)).collect())
         }
-        Memo::Value(_) => unreachable!("the access was made from a quantified subquery"),
+        _ => unreachable!("the access was made from a quantified subquery"),
     }
 }
 

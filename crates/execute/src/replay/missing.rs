@@ -88,7 +88,7 @@ impl Work {
         let Missing { text, is_column } = missing;
         let own = match &self.bulk_transaction {
             Some(bulk_transaction) => &bulk_transaction.base,
-            // It may have dropped that itself. Any other change of schema has it run again.
+            // It may have dropped that itself. Another's change of the name has it run again.
             None if self.attempt.catalog.is_private => return Ok(()),
             None => &self.attempt.catalog,
         };

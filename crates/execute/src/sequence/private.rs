@@ -35,7 +35,7 @@ impl Drawing<'_, '_> {
         let has_same_limits = (old.minimum, old.maximum) == (new.minimum, new.maximum);
         if (old.increment, old.cycle) == (new.increment, new.cycle) && (is_wider || has_same_limits)
         {
-            return self.executor.work.put_object(Object::Sequence(Arc::new(new))).await;
+            return self.executor.put_object(Object::Sequence(Arc::new(new))).await;
         }
         self.lock_sequence(old).await?;
         // Only a lock that the client knows of is sure to have lasted since an earlier run's look. So a replay
@@ -106,14 +106,14 @@ impl Drawing<'_, '_> {
         let tree = self.executor.empty_tree(&purpose, allowance).await?;
         self.executor.work.attempt.drawn.own.insert(tree, (sequence.id, place));
         let sequence = Sequence { tree, first: place.last.into(), ..sequence };
-        self.executor.work.put_object(Object::Sequence(Arc::new(sequence))).await
+        self.executor.put_object(Object::Sequence(Arc::new(sequence))).await
     }
 
     /// Writes their places, just before the commit.
     pub fn store_places(&mut self) -> Flow<()> {
         let work = &mut *self.executor.work;
         for (&tree, &(id, place)) in &work.attempt.drawn.own {
-            let current = work.attempt.catalog.sequence_by_id(id).filter(|it| it.tree == tree);
+            let current = work.attempt.catalog.own_sequence(id).filter(|it| it.tree == tree);
             if current.is_some_and(|it| place.is_called || it.first != place.last.into()) {
                 place.write(&mut work.transaction, tree)?;
             }

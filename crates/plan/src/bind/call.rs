@@ -522,7 +522,6 @@ impl Binder<'_> {
             }
             _ => base.to_string(),
         };
-        self.catalog.note_oid_in_use(value.declared.oid());
         Ok(Expression::constant(Value::labeled(value.declared.oid().into(), name), Type::RegType))
     }
 

@@ -53,15 +53,14 @@ impl Catalog {
     pub fn aggregates_using(&self, dropped: &Object) -> Vec<Object> {
         let Object::Routine(dropped) = dropped else { return Vec::new() };
         let name = ast::qualified(schema_name(&dropped.name), ast::unqualified(&dropped.name));
-        let uses = |it: &AggregateDefinition| {
+        let dropped = dropped.clone();
+        let uses = move |it: &AggregateDefinition| {
             (it.step == name || it.finish.as_ref() == Some(&name))
                 && (dropped.is_polymorphic() || dropped.input_types().first() == Some(&it.state))
         };
-        self.routines()
-            .filter(|it| it.aggregate.as_ref().is_some_and(uses))
-            .cloned()
-            .map(Object::Routine)
-            .collect()
+        self.search(
+            move |it| matches!(it, Object::Routine(it) if it.aggregate.as_ref().is_some_and(&uses)),
+        )
     }
 }
 

@@ -84,10 +84,8 @@ impl Catalog {
         let owner = self.owner_of(oid);
         match owner {
             Some(Object::Table(table)) => self.note_name(&table.name),
-            None if oid > self.contents.last_oid.max(Self::LAST_SYSTEM_OID) => {
-                self.note_all_absent()
-            }
-            None if oid <= self.oid_floor && oid > Self::LAST_SYSTEM_OID => self.note_all_absent(),
+            // A bulk transaction may have been given it.
+            None if oid > Self::LAST_SYSTEM_OID => self.note_all_absent(),
             _ => {}
         }
         owner
@@ -96,6 +94,11 @@ impl Catalog {
     /// Must precede any answer that tells which relations there are, or what they are like.
     pub fn note_all_absent(&self) {
         self.note_topic(|| Topic::LISTING);
+        self.note_any_absent();
+    }
+
+    /// The same for the answer of a [`Self::search`].
+    pub fn note_any_absent(&self) {
         self.note_absence(Absence::ALL);
     }
 

@@ -61,7 +61,8 @@ impl Catalog {
                 || it.key() == ObjectKey::Acl(super::Securable::Database)
         };
         catalog.is_private = true;
-        let mut contents = Contents { last_oid: self.contents.last_oid, ..Contents::default() };
+        let Contents { last_oid, newest_oid, .. } = *self.contents;
+        let mut contents = Contents { last_oid, newest_oid, ..Contents::default() };
         for object in all.values().filter(is_shared) {
             contents.set(object.key(), Some(object.clone()));
         }
@@ -73,8 +74,24 @@ impl Catalog {
         self.contents.hidden.is_some()
     }
 
-    /// Those that can grant a role something, even if this catalog hides them.
+    /// Even those that this catalog hides.
     pub fn objects_of_database(&self) -> impl Iterator<Item = &Object> {
         self.objects().chain(self.contents.hidden.iter().flat_map(|all| all.values()))
+    }
+
+    /// An object that grants the role something, even if this catalog hides that.
+    pub fn object_that_mentions(&self, role: &str) -> Option<Object> {
+        let role = role.to_owned();
+        let is_meant = move |it: &Object| it.grants().is_some_and(|it| it.mention(&role));
+        let mut hidden = self.contents.hidden.iter().flat_map(|all| all.values());
+        let hidden = hidden.find(|it| is_meant(it)).cloned();
+        self.search(is_meant).into_iter().next().or(hidden)
+    }
+}
+
+impl Contents {
+    /// Those of the real database, as they were committed, if this is the maintenance database.
+    pub(super) fn all_objects(&self) -> impl Iterator<Item = &Object> {
+        self.hidden.as_ref().unwrap_or(&self.objects).values()
     }
 }

@@ -320,11 +320,11 @@ impl Catalog {
         Acl::initial(on, role.map(Object::name))
     }
 
-    /// The default privileges that there are for this schema. Whoever drops it has listed its contents.
+    /// The default privileges that there are for this schema.
     pub fn default_privileges_in(&self, schema: Oid) -> Vec<Object> {
-        let all = self.whole().objects.range(ObjectKey::Acl(Securable::Database)..);
-        let is_meant = |key: &ObjectKey| matches!(key, ObjectKey::Acl(Securable::Future { schema: it, .. }) if *it == Some(schema));
-        all.filter(|it| is_meant(it.0)).map(|it| it.1.clone()).collect()
+        self.search(move |it| {
+            matches!(it, Object::Acl(acl) if matches!(acl.on, Securable::Future { schema: it, .. } if it == Some(schema)))
+        })
     }
 
     /// The object that has the grants of this one.

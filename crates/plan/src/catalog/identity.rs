@@ -1,11 +1,11 @@
 //! What every change of the catalog must meet, whichever statement makes it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
+use conclave_transaction::TreeId;
 use conclave_value::Result;
 
-use super::{Catalog, Object, ObjectKey, Table};
+use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table, TableLockTarget};
 use crate::stop::fail;
 
 /// One change of the catalog.
@@ -13,12 +13,20 @@ pub enum Edit {
     /// Adds an object, or replaces the one that has its oid and its key.
     Put(Object),
     Remove(Object),
+    /// Changes no object, but raises the version, and reserves so many identifiers: those up to [`Catalog::last_oid`].
+    Reserve(Oid),
 }
+
+/// What the log of changes has for [`Edit::Reserve`]. No object has this key.
+pub(super) const NO_OBJECT: ObjectKey =
+    ObjectKey::TableLock(TableLockTarget::Shared(TreeId::ROOT, 0));
 
 impl Edit {
     pub fn key(&self) -> ObjectKey {
-        let (Self::Put(object) | Self::Remove(object)) = self;
-        object.key()
+        match self {
+            Self::Put(object) | Self::Remove(object) => object.key(),
+            Self::Reserve(_) => NO_OBJECT,
+        }
     }
 }
 
@@ -36,13 +44,17 @@ impl Catalog {
             (Edit::Put(new), _) => self.admit_oids(new).and_then(|()| self.admit_names(new)),
             (Edit::Remove(meant), Some(old)) if old.oid() == meant.oid() => Ok(()),
             (Edit::Remove(meant), _) => fail!(INTERNAL_ERROR, "{} is gone already", meant.title()),
+            (Edit::Reserve(_), _) => Ok(()),
         }
     }
 
     fn admit_oids(&self, new: &Object) -> Result<()> {
         let (key, mut seen) = (new.key(), BTreeSet::new());
         for oid in new.oids() {
-            if !seen.insert(oid) || self.contents.oids.get(&oid).is_some_and(|it| *it != key) {
+            if oid == NEW_OID {
+                fail!(INTERNAL_ERROR, "{} lacks an identifier", new.title());
+            } else if !seen.insert(oid) || self.contents.oids.get(&oid).is_some_and(|it| *it != key)
+            {
                 fail!(INTERNAL_ERROR, "{} would share the identifier {oid}", new.title());
             }
         }
@@ -69,14 +81,6 @@ impl Catalog {
         }
         Ok(())
     }
-
-    /// The same catalog, which will never give an identifier that `bulk_transaction` has given.
-    pub fn after_oids_of(&self, bulk_transaction: &Self) -> Self {
-        let mut catalog = self.with_path(self.path.clone());
-        Arc::make_mut(&mut catalog.contents).last_oid =
-            self.contents.last_oid.max(bulk_transaction.contents.last_oid);
-        catalog
-    }
 }
 
 fn require_distinct_constraints(table: &Table) -> Result<()> {
@@ -93,8 +97,10 @@ fn require_distinct_constraints(table: &Table) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
-    use crate::catalog::{Grants, Oid, Schema};
+    use crate::catalog::{Grants, Schema};
 
     fn schema(oid: Oid, name: &str) -> Object {
         let (name, grants) = (name.to_owned(), Grants::default());

@@ -8,15 +8,8 @@ use conclave_types::codec;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Absence, Catalog, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Securable, Topic};
-
-/// A bulk transaction that has lost its identifiers leaves others so many times as many as they took meanwhile,
-/// within these limits. Those that they do not take are never given.
-const OID_GAP_FACTOR: Oid = 8;
-const OID_GAP_MIN: Oid = 64 * OID_STRIDE;
-const OID_GAP_MAX: Oid = (1 << 18) * OID_STRIDE;
-/// About as many as one change of the catalog takes, on average.
-const OIDS_PER_CHANGE: Oid = 2 * OID_STRIDE;
+use super::versions::{SEARCHES_MAX, Search};
+use super::{Absence, Catalog, Object, ObjectKey, Oid, Securable, Topic};
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -29,17 +22,15 @@ pub(super) struct Lookups {
     commented: BTreeSet<Oid>,
     /// It has asked what there is.
     has_listed: bool,
-    /// The greatest identifier that may be in its rows, its answers or its change log.
-    greatest_oid_in_use: Oid,
+    searches: Vec<Search>,
 }
 
 pub(super) type Noted = Option<Arc<Mutex<Lookups>>>;
 
 impl Catalog {
-    /// The same catalog, but this one and those that are made from it note what they are asked,
-    /// and give only identifiers above `oid_floor`.
-    pub fn noting_lookups(&self, oid_floor: Oid) -> Self {
-        Self { lookups: Some(Arc::default()), oid_floor, ..self.with_path(self.path.clone()) }
+    /// The same catalog, but this one and those that are made from it note what they are asked.
+    pub fn noting_lookups(&self) -> Self {
+        Self { lookups: Some(Arc::default()), ..self.with_path(self.path.clone()) }
     }
 
     /// Whether it must be told of lookups that were made in another.
@@ -102,46 +93,21 @@ impl Catalog {
         }
     }
 
-    /// Must precede any use of an identifier outside the catalog, unless a listing has given it.
-    pub fn note_oid_in_use(&self, oid: Oid) {
-        if let Some(lookups) = &self.lookups {
-            let greatest = &mut lookups.lock().greatest_oid_in_use;
-            *greatest = oid.max(*greatest);
+    pub(super) fn note_search(&self, search: Search) {
+        if let Some(mut lookups) = self.lookups.as_ref().map(|it| it.lock()) {
+            match lookups.searches.len() < SEARCHES_MAX {
+                true => lookups.searches.push(search.clone()),
+                false => lookups.has_listed = true,
+            }
         }
+        self.note_topic_of_search(search);
     }
 
-    /// Whether others may have given, since `base`, an identifier that the bulk transaction with this catalog has given and used.
-    pub fn has_lost_oids_in_use(&self, base: &Self, later: &Self) -> bool {
-        let lookups = self.lookups.as_ref().expect("it notes its lookups").lock();
-        lookups.greatest_oid_in_use.min(later.contents.last_oid)
-            > base.contents.last_oid.max(self.oid_floor)
-    }
-
-    /// Has the identifiers that a bulk transaction gave above `base` and `floor` given again, if others have come
-    /// that far meanwhile. Returns false if that cannot be done.
-    pub fn renumber(&self, base: &Self, floor: Oid, new: &mut Object) -> bool {
-        let last = base.contents.last_oid.max(floor);
-        if self.contents.last_oid <= last {
-            return true;
-        }
-        if new.oids().into_iter().all(|oid| oid <= last) {
-            return !matches!(new, Object::Comment(it) if it.oid > last);
-        }
-        let Object::Table(table) = new else { return false };
-        Arc::make_mut(table).oids_mut().filter(|oid| **oid > last).for_each(|oid| *oid = NEW_OID);
-        true
-    }
-
-    /// One that others are unlikely to reach in another run as long as that which began at `base`.
-    /// Other bulk transactions' gaps count only after several `defeats`, or each rival's would be wider than the last.
-    pub fn oid_floor_after(&self, base: &Self, defeats: u32) -> Oid {
-        let [then, now] = [base, self].map(|it| it.contents.last_oid.max(Self::LAST_SYSTEM_OID));
-        let changes = Oid::try_from(self.version.0 - base.version.0).unwrap_or(Oid::MAX);
-        let given = changes
-            .saturating_mul(OIDS_PER_CHANGE)
-            .saturating_mul(OID_GAP_FACTOR.saturating_pow(defeats));
-        let gap = now.saturating_sub(then).min(given).saturating_mul(OID_GAP_FACTOR);
-        now + gap.clamp(OID_GAP_MIN, OID_GAP_MAX)
+    /// Whether the search finds the same here as in `other`.
+    pub(super) fn finds_alike(&self, other: &Self, search: &Search) -> bool {
+        let [own, others] = [self, other]
+            .map(|it| it.contents.all_objects().filter(|it| search(it)).map(Object::address));
+        own.eq(others)
     }
 
     pub(super) fn note_listing(&self) {
@@ -169,6 +135,7 @@ impl Catalog {
             && lookups.commented.iter().all(|&oid| comments(base, oid) == comments(later, oid))
             && lookups.used.iter().all(|name| dependents(base, name) == dependents(later, name))
             && lookups.roles.iter().all(has_role)
+            && lookups.searches.iter().all(|it| base.finds_alike(later, it))
             && base.publications().eq(later.publications())
             && (!lookups.has_listed || addresses(base) == addresses(later))
     }

@@ -13,6 +13,7 @@ mod grants;
 mod identity;
 mod impostors;
 mod index;
+mod labels;
 mod level;
 mod lookups;
 mod names;
@@ -25,6 +26,7 @@ mod store;
 mod table;
 mod table_locks;
 mod type_debts;
+mod uncommitted;
 mod versions;
 mod vintage;
 mod weight;
@@ -44,6 +46,7 @@ pub use extension::{CreatedExtension, EXTENSIONS, KnownExtension, PLPGSQL, STATE
 pub use grants::{Acl, Class, Grants, Securable};
 pub use identity::Edit;
 pub use index::Index;
+pub use labels::renew_labels;
 pub use lookups::Change;
 pub use names::*;
 pub use objects::*;
@@ -55,12 +58,12 @@ pub use rights::{Need, Part, Rights, RoleId, permission_denied};
 pub use role::{Role, RoleDetails};
 use rpds::{RedBlackTreeMapSync as Map, RedBlackTreeSetSync as Set};
 pub use store::{
-    VERSION_KEY, decode_version, feed_hold_with_key, object_key, read_table_lock, read_version,
-    write_change,
+    VERSION_KEY, decode_version, feed_hold_with_key, is_key_of_numbering, is_key_of_object,
+    number_changes, object_key, read_table_lock, read_version, write_change, write_object,
 };
 pub use table::*;
-pub use type_debts::{charge_for_type, has_room_for_types};
 pub use table_locks::{Announcement, Exclusion, Holder, LockedRows, TableLock, TableLockTarget};
+pub use type_debts::{charge_for_type, has_room_for_types};
 pub(crate) use vintage::Seniority;
 pub use vintage::Vintage;
 pub(crate) use vintage::{added_at, relation_added_at};
@@ -95,8 +98,7 @@ pub struct Catalog {
     /// Notes every lookup, during [`Catalog::derive`].
     witness: Option<Mutex<Basis>>,
     lookups: lookups::Noted,
-    /// A bulk transaction leaves the identifiers up to this to others, if they have taken its own before.
-    oid_floor: Oid,
+    uncommitted: Option<uncommitted::Uncommitted>,
     absences: absences::Noted,
     topics: versions::Noted,
 }
@@ -104,8 +106,10 @@ pub struct Catalog {
 #[derive(Clone, Default)]
 struct Contents {
     objects: Map<ObjectKey, Object>,
-    /// The greatest that has ever been given.
+    /// The greatest that has ever been given or reserved.
     last_oid: Oid,
+    /// The greatest that any object here has had.
+    newest_oid: Oid,
     /// In the maintenance database, the objects of the real one.
     hidden: Option<Map<ObjectKey, Object>>,
     versions: Versions,
@@ -255,6 +259,7 @@ impl Contents {
     fn enter(&mut self, object: &Object) {
         self.account_for(object, true);
         for used in object.used_names() {
+            self.versions.raise(Topic::dependents(&used));
             self.dependents.insert_mut((used, object.key()));
         }
         for name in object.constraint_keys() {
@@ -263,7 +268,10 @@ impl Contents {
         for name in object.bare_names() {
             self.namesakes.insert_mut((name.to_owned(), object.key()));
         }
-        object.oids().into_iter().for_each(|oid| self.oids.insert_mut(oid, object.key()));
+        for oid in object.oids() {
+            self.oids.insert_mut(oid, object.key());
+            self.newest_oid = self.newest_oid.max(oid);
+        }
         if let ObjectKey::Relation(name) = object.key() {
             self.edit(&name, |named| named.relation = Some(object.clone()));
         }
@@ -313,6 +321,7 @@ impl Contents {
     fn withdraw(&mut self, object: &Object) {
         self.account_for(object, false);
         for used in object.used_names() {
+            self.versions.raise(Topic::dependents(&used));
             self.dependents.remove_mut(&(used, object.key()));
         }
         for name in object.constraint_keys() {
@@ -371,6 +380,13 @@ impl Contents {
         }
     }
 
+    fn relations_from<'a>(&'a self, prefix: &str) -> impl Iterator<Item = &'a Object> {
+        let entries = self.objects.range(ObjectKey::Relation(prefix.to_owned())..);
+        let has_prefix =
+            move |key: &_| matches!(key, ObjectKey::Relation(it) if it.starts_with(prefix));
+        entries.take_while(move |(key, _)| has_prefix(key)).map(|(_, object)| object)
+    }
+
     fn compile_later(&mut self, id: RoutineId, subject: Subject) {
         let (programs, unkept) = Default::default();
         self.routines.insert_mut(id, Arc::new(Compiled { subject, programs, unkept }));
@@ -400,6 +416,7 @@ impl Catalog {
         let mut changed = Self {
             version: self.version.next(),
             is_private: true,
+            uncommitted: Some(self.uncommitted_with(&key, object.as_ref())),
             ..self.with_path(self.path.clone())
         };
         let (verb, subject) = match (self.object(&key), &object) {
@@ -449,14 +466,8 @@ impl Catalog {
             witness: None,
             lookups: self.lookups.clone(),
             absences: self.absences.clone(),
+            uncommitted: self.uncommitted.clone(),
             ..*self
-        }
-    }
-
-    pub fn next_oid(&self) -> Result<Oid> {
-        match self.whole().last_oid.max(self.oid_floor).max(Self::LAST_SYSTEM_OID) {
-            last @ ..0x7FF0_0000 => Ok(last + OID_STRIDE),
-            _ => fail!(PROGRAM_LIMIT_EXCEEDED, "all identifiers for objects have been used"),
         }
     }
 
@@ -473,21 +484,25 @@ impl Catalog {
                 self.note_acl(on);
                 self.part(|| Topic::acl(on))
             }
-            _ => self.whole(),
+            key => self.part(|| Topic::object(key)),
         };
         contents.objects.get(key).inspect(|it| self.note_object(it))
     }
 
     /// The object that has this identifier, or a part that has.
     pub fn owner_of(&self, oid: Oid) -> Option<&Object> {
-        self.object(self.by_id(|it| it.oids.get(&(oid - oid % OID_STRIDE)))?)
+        let oid = oid - oid % OID_STRIDE;
+        if self.is_own_oid(oid) {
+            return self.object(self.contents.oids.get(&oid)?);
+        }
+        self.object(self.by_id(|it| it.oids.get(&oid))?)
     }
 
     /// Those on an object or a part, on its columns, and on what goes with it.
     pub fn comments_on(&self, oid: Oid) -> impl Iterator<Item = &Object> {
         self.note_comments(oid);
         let keys = ObjectKey::Comment(oid, 0)..ObjectKey::Comment(oid + OID_STRIDE, 0);
-        self.whole().objects.range(keys).map(|(_, comment)| comment)
+        self.part(|| Topic::comments(oid)).objects.range(keys).map(|(_, comment)| comment)
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
@@ -495,12 +510,26 @@ impl Catalog {
         self.whole().objects.values()
     }
 
+    /// Unlike [`Self::objects`], this has a transaction depend only on the objects that are meant, or that come to be.
+    pub fn search(
+        &self,
+        is_meant: impl Fn(&Object) -> bool + Send + Sync + 'static,
+    ) -> Vec<Object> {
+        let all = self.without_topic().objects.values();
+        let found = Vec::from_iter(all.filter(|it| is_meant(it)).cloned());
+        self.note_search(Arc::new(is_meant));
+        found
+    }
+
     /// The schemas, relations and types whose keys begin so. A bulk transaction does not depend on the answer.
     pub fn relations_from<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Object> {
-        let entries = self.whole().objects.range(ObjectKey::Relation(prefix.to_owned())..);
-        let has_prefix =
-            move |key: &_| matches!(key, ObjectKey::Relation(it) if it.starts_with(prefix));
-        entries.take_while(move |(key, _)| has_prefix(key)).map(|(_, object)| object)
+        self.whole().relations_from(prefix)
+    }
+
+    /// Those of the session's temporary schema, to which no other session can add.
+    pub fn temporary_relations(&self) -> Vec<&Object> {
+        let Some(prefix) = self.temporary_schema().map(Schema::key) else { return Vec::new() };
+        self.without_topic().relations_from(&prefix).collect()
     }
 
     /// What has the name, if that is a relation or an index.
@@ -571,6 +600,11 @@ impl Catalog {
         self.by_id(|it| it.sequences.get(&id)).inspect(|it| self.note_name(&it.name))
     }
 
+    /// For one that the transaction has made itself, and that nobody else can bring back.
+    pub fn own_sequence(&self, id: SequenceId) -> Option<&Arc<Sequence>> {
+        self.without_topic().sequences.get(&id)
+    }
+
     /// In no order. A bulk transaction does not depend on the answer, but only on those that it goes on to use.
     pub fn candidate_sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
         self.whole().sequences.values()
@@ -580,8 +614,8 @@ impl Catalog {
     pub fn dependents<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Object> {
         self.note_dependents(name);
         let first = (name.to_owned(), ObjectKey::Relation(String::new()));
-        let entries =
-            self.whole().dependents.range(first..).take_while(move |(used, _)| used == name);
+        let all = &self.part(|| Topic::dependents(name)).dependents;
+        let entries = all.range(first..).take_while(move |(used, _)| used == name);
         entries.filter_map(|(_, dependent)| self.object(dependent))
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use conclave_value::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table};
+use super::{Catalog, NEW_OID, Object, ObjectKey, Oid, Table, Topic};
 use crate::replication::Action;
 use crate::stop::{error, unsupported};
 
@@ -50,7 +50,10 @@ impl Table {
 impl Catalog {
     /// Every bulk transaction depends on these.
     pub fn publications(&self) -> impl Iterator<Item = &Arc<Publication>> {
-        let rest = self.whole().objects.range(ObjectKey::Publication(String::new())..);
+        let rest = self
+            .part(|| Topic::PUBLICATIONS)
+            .objects
+            .range(ObjectKey::Publication(String::new())..);
         rest.map_while(
             |(_, object)| if let Object::Publication(it) = object { Some(it) } else { None },
         )

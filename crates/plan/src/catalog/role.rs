@@ -87,7 +87,14 @@ impl Catalog {
         Ok(RoleDetails { all_groups, inherited, ..role.details.clone() })
     }
 
-    pub fn roles(&self) -> impl Iterator<Item = &std::sync::Arc<Role>> {
-        self.objects().filter_map(|it| if let Object::Role(role) = it { Some(role) } else { None })
+    /// The roles that are members of `group`, directly or not.
+    pub fn members_of(&self, group: &str) -> Vec<std::sync::Arc<Role>> {
+        let group = group.to_owned();
+        let found =
+            self.search(move |it| matches!(it, Object::Role(it) if it.is_member_of(&group)));
+        Vec::from_iter(found.into_iter().filter_map(|it| match it {
+            Object::Role(role) => Some(role),
+            _ => None,
+        }))
     }
 }

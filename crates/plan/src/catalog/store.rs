@@ -2,7 +2,7 @@
 //!
 //! | key | value |
 //! |---|---|
-//! | `0` | the format, one byte; the schema version, 8 bytes; the last oid, 4. Absent in a new database |
+//! | `0` | the format, one byte; the schema version, 8 bytes; the last oid that has been reserved, 4. Absent in a new database |
 //! | `1`, an [`ObjectKey`] | an [`Object`], and any [`Extension`]s |
 //! | `2`, a schema version, big-endian | the [`ObjectKey`] that changed in it. The latest [`LOGGED_CHANGES`] are kept |
 //! | `3`, … | an advisory lock, which is no part of the catalog |
@@ -24,8 +24,8 @@ use conclave_value::Reading;
 
 use super::vintage::reading_at;
 use super::{
-    Catalog, Contents, Edit, NEW_OID, OID_STRIDE, Object, ObjectKey, Oid, Retention, SchemaVersion,
-    TableLock, Versions, Vintage,
+    Catalog, Contents, Edit, Object, ObjectKey, Oid, Retention, SchemaVersion, TableLock, Topic,
+    Versions, Vintage,
 };
 use crate::stop::{Flow, Stop, error, fail};
 
@@ -241,6 +241,7 @@ impl Catalog {
             let mut objects = rows.range(vec![prefix]..vec![prefix + 1]);
             objects.try_for_each(|(key, value)| add_row(contents, key, value, levels))?;
         }
+        contents.spread_all_enums()?;
         contents.last_oid = decode_last_oid(head);
         Ok(catalog)
     }
@@ -275,7 +276,7 @@ impl Catalog {
             topics: None,
             witness: None,
             lookups: None,
-            oid_floor: 0,
+            uncommitted: None,
             absences: None,
         })
     }
@@ -295,8 +296,8 @@ impl Catalog {
             let value = transaction.get(TreeId::ROOT, &object_key(&key), Intent::Read).await?;
             changes.push((key, value.map(|it| load_object(it, levels)).transpose()?));
         }
-        contents.advance(version, changes);
-        Ok(contents)
+        let outcome = contents.advance(version, changes, reading_at(levels.present));
+        unless_torn(transaction, outcome).await.map(|()| contents)
     }
 }
 
@@ -306,7 +307,16 @@ async fn read_all(transaction: &mut Transaction) -> Flow<Contents> {
         let cursor = Cursor::prefix(TreeId::ROOT, &[prefix], Direction::Forward, Intent::Read);
         scan(transaction, cursor, |key, value| add_row(&mut contents, key, value, levels)).await?;
     }
-    Ok(contents)
+    let outcome = contents.spread_all_enums();
+    unless_torn(transaction, outcome).await.map(|()| contents)
+}
+
+/// Objects that were read at different instants may not fit together, which is only a conflict.
+async fn unless_torn(transaction: &mut Transaction, outcome: Flow<()>) -> Flow<()> {
+    if outcome.is_err() {
+        transaction.confirm().await?;
+    }
+    outcome
 }
 
 fn add_row(contents: &mut Contents, key: &[u8], value: &[u8], levels: Levels) -> Flow<()> {
@@ -330,14 +340,29 @@ async fn scan(
     }
 }
 
-/// Replaces, adds or removes one object, and returns the catalog that results.
+/// Makes one change, numbers it after those of `catalog`, and returns the catalog that results. That must be the latest
+/// that the transaction has read or made.
 pub async fn write_change(
     transaction: &mut Transaction,
     catalog: &Catalog,
-    mut edit: Edit,
+    edit: Edit,
 ) -> Flow<Catalog> {
-    // Its number follows this catalog's, so nothing may have come between: not even a table lock.
+    // Nothing may come between: not even a table lock.
     catalog.note_any_change();
+    let key = edit.key();
+    let changed = write_object(transaction, catalog, edit, &[]).await?;
+    write_numbering(transaction, (catalog.version, changed.contents.last_oid), &[key])?;
+    Ok(changed)
+}
+
+/// The same without numbering it, so [`number_changes`] must precede the commit. What the object lacks of identifiers
+/// it gets from those that are `free`.
+pub async fn write_object(
+    transaction: &mut Transaction,
+    catalog: &Catalog,
+    mut edit: Edit,
+    free: &[Oid],
+) -> Flow<Catalog> {
     if let Edit::Put(object) = &mut edit {
         // A type is encoded whole at each use, so a short text can stand for gigabytes.
         if codec::length_within(object, OBJECT_BYTES_MAX).is_none() {
@@ -346,12 +371,13 @@ pub async fn write_change(
         if let Object::Table(table) = object {
             catalog.settle_publishing(Arc::make_mut(table))?;
         }
-        give_oids(catalog, object)?;
+        object.give_oids(free);
         object.store_vintage();
         if transaction.level() < Level::V0_6 && object.grants().is_some_and(|it| !it.is_dormant()) {
             object.grants_mut().into_iter().for_each(super::Grants::make_dormant);
         }
         prepare(object)?;
+        catalog.note_footing(object);
         catalog.admit_at(transaction.level(), object)?;
     }
     catalog.admit(&edit)?;
@@ -359,33 +385,62 @@ pub async fn write_change(
         catalog.admit_retention(table)?;
     }
     let key = edit.key();
+    let object = match edit {
+        Edit::Put(object) => Some(object),
+        Edit::Remove(_) => None,
+        Edit::Reserve(count) => return Ok(catalog.reserving(count)?),
+    };
+    if let Some(old) = catalog.object(&key) {
+        catalog.note_topic(|| Topic::name(old.name()));
+        catalog.note_own_oids(&old.oids());
+    }
     let stored_key = object_key(&key);
     transaction.get(TreeId::ROOT, &stored_key, Intent::Write).await?;
-    let object = if let Edit::Put(object) = edit { Some(object) } else { None };
     match &object {
         Some(object) => transaction.put(TreeId::ROOT, &stored_key, &encode_object(object))?,
         None => transaction.delete(TreeId::ROOT, &stored_key)?,
     }
-    let number = catalog.version.next().0;
-    transaction.put(TreeId::ROOT, &change_key(number), &codec::encode(&key))?;
-    if number > LOGGED_CHANGES {
-        transaction.delete(TreeId::ROOT, &change_key(number - LOGGED_CHANGES))?;
+    let mut changed = catalog.changed(key.clone(), object);
+    if transaction.level() >= Level::V0_7 {
+        changed.spread_enum(&key)?;
     }
-    let changed = catalog.changed(key, object);
-    let version =
-        [&[FORMAT][..], &number.to_le_bytes(), &changed.contents.last_oid.to_le_bytes()].concat();
-    transaction.put(TreeId::ROOT, VERSION_KEY, &version)?;
     Ok(changed)
 }
 
-fn give_oids(catalog: &Catalog, object: &mut Object) -> Flow<()> {
-    let free = (catalog.next_oid()?..).step_by(OID_STRIDE as usize);
-    let new = object.oids_mut().into_iter().filter(|oid| **oid == NEW_OID);
-    new.zip(free).for_each(|(oid, free)| *oid = free);
-    Ok(())
+/// Numbers the changes of the objects with these `keys` after the version that the transaction rests on by now.
+pub fn number_changes(transaction: &mut Transaction, keys: &[ObjectKey]) -> Flow<()> {
+    let head = transaction.value_read(TreeId::ROOT, VERSION_KEY);
+    let head = head.expect("invariant 3: every transaction reads the schema version");
+    let (version, last_oid) = (decode_version(head)?, decode_last_oid(head));
+    write_numbering(transaction, (version, last_oid), keys)
 }
 
-fn prepare(object: &mut Object) -> Flow<()> {
+pub fn is_key_of_object(key: &[u8]) -> bool {
+    key.first() == Some(&OBJECT_PREFIX)
+}
+
+/// Whether [`number_changes`] may have written this key of the root tree.
+pub fn is_key_of_numbering(key: &[u8]) -> bool {
+    key == VERSION_KEY || key.first() == Some(&CHANGE_PREFIX)
+}
+
+fn write_numbering(
+    transaction: &mut Transaction,
+    (SchemaVersion(mut number), last_oid): (SchemaVersion, Oid),
+    keys: &[ObjectKey],
+) -> Flow<()> {
+    for key in keys {
+        number += 1;
+        transaction.put(TreeId::ROOT, &change_key(number), &codec::encode(key))?;
+        if number > LOGGED_CHANGES {
+            transaction.delete(TreeId::ROOT, &change_key(number - LOGGED_CHANGES))?;
+        }
+    }
+    let head = [&[FORMAT][..], &number.to_le_bytes(), &last_oid.to_le_bytes()].concat();
+    Ok(transaction.put(TreeId::ROOT, VERSION_KEY, &head)?)
+}
+
+pub(super) fn prepare(object: &mut Object) -> Flow<()> {
     match object {
         Object::Table(table) => {
             let table = Arc::make_mut(table);

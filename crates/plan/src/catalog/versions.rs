@@ -9,24 +9,34 @@ use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use conclave_transaction::TreeId;
+use conclave_types::codec;
+use conclave_value::Reading;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
+use super::identity::NO_OBJECT;
 use super::{
-    Basis, Catalog, Contents, Exclusion, HashMap, Object, ObjectKey, Schema, SchemaVersion,
-    TableLockTarget, is_temporary, schema_name,
+    Basis, Catalog, Contents, Exclusion, HashMap, OID_STRIDE, Object, ObjectKey, Oid, Schema,
+    SchemaVersion, TableLockTarget, is_temporary, schema_name,
 };
+use crate::stop::Flow;
 
 /// Dropped names keep their versions. Beyond so many in all, everything is taken to have changed, once.
-const VERSIONS_MAX: usize = 1 << 16;
+const VERSIONS_MAX: usize = 1 << 18;
 /// Whoever asks about more is taken to have asked about everything.
-const TOPICS_MAX: usize = 1 << 10;
+const TOPICS_MAX: usize = 1 << 14;
+/// Each is repeated to see whether it still stands. Whoever makes more is taken to have listed all objects.
+pub(super) const SEARCHES_MAX: usize = 64;
+
+/// Which objects a [`Catalog::search`] has asked for.
+pub(super) type Search = Arc<dyn Fn(&Object) -> bool + Send + Sync>;
 
 /// Something that has a version of its own, by its hash. Two that are taken for one only cost a conflict.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Topic(u64);
 
 impl Topic {
+    /// All objects and table locks.
     const EVERYTHING: Self = Self(0);
     /// Which objects there are, and what they are like.
     pub const LISTING: Self = Self(1);
@@ -35,6 +45,9 @@ impl Topic {
 
     /// Routines, roles and shared schemas. Another instance may have planned by one that came and went unseen here.
     const SURROUNDINGS: Self = Self(3);
+    pub const PUBLICATIONS: Self = Self(4);
+    /// How stored texts are read, which changes with the level.
+    pub const READING: Self = Self(5);
 
     fn of(subject: impl Hash) -> Self {
         Self(FxBuildHasher.hash_one(subject))
@@ -53,6 +66,20 @@ impl Topic {
         Self::of(('a', on))
     }
 
+    /// For a key that has none of the topics above.
+    pub fn object(key: &ObjectKey) -> Self {
+        Self::of(('o', codec::encode(key)))
+    }
+
+    /// Which objects use the name.
+    pub fn dependents(name: &str) -> Self {
+        Self::of(('d', name))
+    }
+
+    pub fn comments(oid: Oid) -> Self {
+        Self::of(('c', oid / OID_STRIDE))
+    }
+
     /// The table or sequence that has it, and the table locks on that.
     pub fn tree(tree: TreeId) -> Self {
         Self::of(('t', tree))
@@ -62,7 +89,16 @@ impl Topic {
 #[derive(Default)]
 pub(super) struct Topics(BTreeSet<Topic>);
 
-pub(super) type Noted = Option<Arc<Mutex<Topics>>>;
+/// All that the catalogs of one attempt have been asked.
+#[derive(Default)]
+pub(super) struct Asked {
+    topics: Topics,
+    searches: Vec<Search>,
+    /// Those of the objects that it has changed. Nobody else can give them to anything.
+    own_oids: BTreeSet<Oid>,
+}
+
+pub(super) type Noted = Option<Arc<Mutex<Asked>>>;
 
 impl Topics {
     fn add(&mut self, topics: impl Iterator<Item = Topic>) {
@@ -123,10 +159,16 @@ impl Contents {
         &mut self,
         version: SchemaVersion,
         changes: Vec<(ObjectKey, Option<Object>)>,
-    ) {
+        reading: Reading,
+    ) -> Flow<()> {
+        let keys = Vec::from_iter(changes.iter().map(|it| it.0.clone()));
         self.versions.coming = Some(version);
+        if reading != self.reading {
+            self.versions.raise(Topic::READING);
+        }
         let (mut held, mut has_newcomers) = (BTreeSet::new(), false);
-        for (key, new) in changes {
+        for (key, new) in changes.into_iter().filter(|it| it.0 != NO_OBJECT) {
+            self.versions.raise(Topic::EVERYTHING);
             match &key {
                 ObjectKey::TableLock(target) => match *target {
                     TableLockTarget::Table(tree) | TableLockTarget::Shared(tree, _) => {
@@ -142,6 +184,11 @@ impl Contents {
                 ObjectKey::Relation(name) => self.versions.raise(Topic::name(name)),
                 ObjectKey::Role(name) => self.versions.raise(Topic::role(name)),
                 ObjectKey::Acl(on) => self.versions.raise(Topic::acl(*on)),
+                key => self.versions.raise(Topic::object(key)),
+            }
+            match key {
+                ObjectKey::Comment(oid, _) => self.versions.raise(Topic::comments(oid)),
+                ObjectKey::Publication(_) => self.versions.raise(Topic::PUBLICATIONS),
                 _ => {}
             }
             if is_of_surroundings(&key) {
@@ -159,6 +206,7 @@ impl Contents {
                 self.versions = Versions::all_at(version);
             }
         }
+        keys.iter().try_for_each(|key| self.spread_enum(key).map(drop))?;
         if has_newcomers {
             // From now on the name of a table that is held against readers counts as missed, too.
             self.versions.raise(Topic::ABSENCES);
@@ -172,6 +220,7 @@ impl Contents {
             self.raise_owners_of(&held);
         }
         self.versions.coming = None;
+        Ok(())
     }
 
     fn raise_owners_of(&mut self, held: &BTreeSet<TreeId>) {
@@ -213,8 +262,33 @@ impl Catalog {
     }
 
     pub(super) fn note_topics(&self, topics: impl Iterator<Item = Topic> + Clone) {
-        self.topics.iter().for_each(|noted| noted.lock().add(topics.clone()));
+        self.topics.iter().for_each(|noted| noted.lock().topics.add(topics.clone()));
         self.witness.iter().for_each(|basis| basis.lock().topics.add(topics.clone()));
+    }
+
+    /// What is derived keeps only topics.
+    pub(super) fn note_topic_of_search(&self, search: Search) {
+        let asked = self.topics.as_ref().filter(|_| self.witness.is_none()).map(|it| it.lock());
+        match asked.filter(|it| it.searches.len() < SEARCHES_MAX) {
+            Some(mut asked) => asked.searches.push(search),
+            None => self.note_topic(|| Topic::LISTING),
+        }
+    }
+
+    /// Or by a search. It is false of one that does not note its topics.
+    pub(super) fn has_asked_only_by_name(&self) -> bool {
+        let is_wide = |it: Topic| it == Topic::LISTING || it == Topic::EVERYTHING;
+        self.topics.as_ref().is_some_and(|it| !it.lock().topics.iter().any(is_wide))
+    }
+
+    pub(super) fn note_own_oids(&self, oids: &[Oid]) {
+        self.topics.iter().for_each(|it| it.lock().own_oids.extend(oids));
+    }
+
+    /// If so, the lack of an object with it is no topic.
+    pub(super) fn is_own_oid(&self, oid: Oid) -> bool {
+        self.witness.is_none()
+            && self.topics.as_ref().is_some_and(|it| it.lock().own_oids.contains(&oid))
     }
 
     pub(super) fn is_unchanged_since(&self, version: SchemaVersion, topic: Topic) -> bool {
@@ -223,12 +297,7 @@ impl Catalog {
             "invariant 3: only a later committed catalog can tell"
         );
         let Versions { floor, listed, .. } = &self.contents.versions;
-        let own = if topic == Topic::EVERYTHING {
-            &self.version
-        } else {
-            listed.get(&topic).unwrap_or(floor)
-        };
-        *own <= version
+        *listed.get(&topic).unwrap_or(floor) <= version
     }
 
     /// Whether what has this `basis` here came out the same in the catalog of another instance, which has that `version`.
@@ -245,6 +314,10 @@ impl Catalog {
         let noted = earlier.topics.as_ref().expect("it notes its topics").lock();
         let mut last = None;
         let trees = trees.filter(|&tree| last.replace(tree) != Some(tree)).map(Topic::tree);
-        noted.iter().chain(trees).all(|topic| self.is_unchanged_since(earlier.version, topic))
+        let is_unchanged = |topic| self.is_unchanged_since(earlier.version, topic);
+        noted.topics.iter().chain(trees).all(is_unchanged)
+            && (noted.searches.is_empty()
+                || is_unchanged(Topic::LISTING)
+                || noted.searches.iter().all(|it| self.finds_alike(earlier, it)))
     }
 }

@@ -230,7 +230,9 @@ impl Planner<'_> {
             Candidate::of(if is_negated { &condition.operands[0] } else { condition }, self)?;
         let is_set_better =
             candidate.outer.is_empty() && (is_negated || picks_rows(condition, input));
-        if self.sizes.is_none() && (is_set_better || candidate.is_by_key()) {
+        // No key of the subquery's own can use the equality of an `IN`.
+        let is_by_key = candidate.operands.is_empty() && candidate.is_by_key();
+        if self.sizes.is_none() && (is_set_better || is_by_key) {
             return None;
         }
         let (mut right, mut conditions) = candidate.split(candidate.logical)?;

@@ -60,6 +60,7 @@ fn explain_node(node: &Node, depth: usize, actuals: Option<&Actuals>, lines: &mu
             );
         }
         Node::Matches { .. } => "Matches",
+        Node::Rescan(_) => "Memoize",
         Node::Scan(scan) => &describe_scan(scan),
         Node::Once => "Result",
         Node::Values { .. } => "Values Scan",

@@ -25,6 +25,7 @@ mod optimize;
 mod pairing;
 mod prediction;
 mod pushdown;
+mod rescan;
 mod row_lock;
 mod sample;
 mod system_key;
@@ -33,6 +34,7 @@ mod walk;
 
 use std::sync::{Arc, OnceLock};
 
+pub use self::rescan::{Hashing, Rescan};
 pub use self::system_key::SystemKey;
 use arc_swap::ArcSwapOption;
 use conclave_syntax::ast;

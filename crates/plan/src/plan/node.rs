@@ -9,7 +9,7 @@ use conclave_value::copy::CopyOptions;
 use conclave_value::{Aggregate, DeclaredType};
 use serde::Serialize;
 
-use super::{Call, Expression, Slot, Subquery};
+use super::{Call, Expression, Rescan, Slot, Subquery};
 use crate::catalog::{Path, Table};
 
 #[derive(Clone, Default, Serialize)]
@@ -83,6 +83,7 @@ pub enum Node {
         slots: Vec<Slot>,
     },
     Adaptive(Box<Adaptive>),
+    Rescan(Box<Rescan>),
 }
 
 /// Two runs of a query may differ: in how they break ties, in the rows that they find locked, and in
@@ -241,6 +242,9 @@ pub struct Join {
     pub carried: [Vec<Slot>; 2],
     /// Its rows must come in the order of the left side's, even if it spills.
     pub keeps_order: bool,
+    /// Present if it is run again and again with the same right side, whose table is then kept under this address.
+    #[serde(skip)]
+    pub fixed_right: Option<Arc<()>>,
     pub estimate: Option<Estimate>,
 }
 
@@ -464,6 +468,7 @@ impl Join {
             keys,
             carried,
             keeps_order,
+            fixed_right: None,
             estimate,
         }
     }
@@ -600,6 +605,7 @@ impl Node {
             Self::SetOperation { input, .. } => vec![input],
             Self::Matches { .. } => Vec::new(),
             Self::Adaptive(adaptive) => vec![&adaptive.by_rules],
+            Self::Rescan(rescan) => vec![&rescan.input],
         }
     }
 

@@ -53,7 +53,9 @@ pub fn optimize(
     let mut by_rules = planner.whole(logical.clone());
     let needed = needed.unwrap_or_else(|| by_rules.slots());
     by_rules.trim(&needed);
-    let is_changed_by_key = matches!(&by_rules, Node::Scan(scan) if scan.intent == Intent::Write);
+    by_rules.prepare_for_rescans(outer, !outer.is_empty());
+    let is_changed_by_key = matches!(&by_rules, Node::Scan(scan)
+        if scan.intent == Intent::Write && !scan.filter.iter().any(Expression::has_rescan));
     let may_be_long = match is_in_routine || !outer.is_empty() {
         true => by_rules.reads_a_whole_table(),
         false => {
@@ -61,7 +63,11 @@ pub fn optimize(
                 || by_rules.any(&|node| matches!(node, Node::Join(_)))
         }
     };
+    // A cost is that of one run, and would not count on a table that is kept for all.
+    let keeps_a_table = !outer.is_empty()
+        && by_rules.any(&|it| matches!(it, Node::Join(join) if join.fixed_right.is_some()));
     if !may_be_long
+        || keeps_a_table
         || is_changed_by_key
         || !by_rules.any_scan(&|_| true)
         || logical.size() > COSTED_PARTS_MAX
@@ -76,6 +82,7 @@ pub fn plan_by_cost(query: &Adaptive, sizes: &Sizes) -> Node {
     let mut node = Planner { sizes: Some(sizes), is_steady, may_divide, joins_left: None }
         .whole(query.logical.clone());
     node.trim(&query.needed);
+    node.prepare_for_rescans(&query.outer, !query.outer.is_empty());
     node
 }
 

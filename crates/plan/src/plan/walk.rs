@@ -15,6 +15,7 @@ impl Node {
             Self::Append(branches) => branches.iter_mut().collect(),
             Self::Recursion(recursion) => recursion.terms.iter_mut().collect(),
             Self::Adaptive(adaptive) => vec![&mut adaptive.by_rules],
+            Self::Rescan(rescan) => vec![&mut rescan.input],
             leaf => {
                 assert!(leaf.inputs().is_empty(), "a node with inputs is not listed");
                 Vec::new()
@@ -33,7 +34,7 @@ impl Node {
             }
             Self::Spooled { source, .. } => source.outer.iter().collect(),
             Self::Append(_) | Self::Recursion(_) => Vec::new(),
-            Self::SetOperation { .. } | Self::Adaptive(_) => Vec::new(),
+            Self::SetOperation { .. } | Self::Adaptive(_) | Self::Rescan(_) => Vec::new(),
             Self::Scan(scan) => {
                 let limit = scan.enough.iter().flat_map(of_limit);
                 scan.access.expressions().chain(&scan.filter).chain(limit).collect()

@@ -17,9 +17,6 @@ impl Program {
         let (row, parameters) = parameters(table);
         let routine =
             Routine { parameters, returns: Some(row), strict: false, ..Routine::clone(function) };
-        if routine.body.to_lowercase().contains("tg_relid") {
-            catalog.note_oid_in_use(table.oid);
-        }
         let body = surrounded(table, trigger, &routine.body).map(Body::Procedural);
         Self::of_source(catalog, &Arc::new(Source::new(Arc::new(routine), body)))
     }

@@ -110,7 +110,6 @@ impl<'a> Lookup<'a> {
 
     /// A value of one of the `reg…` types.
     pub fn reference(&self, kind: Type, oid: Oid) -> Value {
-        self.catalog.note_oid_in_use(oid);
         let nameless = || if oid == 0 { "-".to_owned() } else { oid.to_string() };
         Value::labeled(oid.into(), self.name(kind, oid).unwrap_or_else(nameless))
     }

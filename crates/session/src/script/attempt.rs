@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_execute::catalog::{CatalogCommit, TemporaryChanges};
 use conclave_execute::change::Changer;
 use conclave_execute::executor::{Executor, Origin, timed_out};
 use conclave_execute::locks::access::Patience;
@@ -9,7 +10,7 @@ use conclave_execute::work::Work;
 use conclave_execute::{Engine, Identity, routine};
 use conclave_plan::catalog::Oid;
 use conclave_plan::protocol::Response;
-use conclave_plan::stop::{Abort, Decline, Detour, Flow, Stop};
+use conclave_plan::stop::{Abort, Decline, Detour, Flow, RetryCause, Stop};
 use conclave_runtime::{Bug, Instant};
 use conclave_syntax::ast::TransactionControl;
 use conclave_transaction::{AccessSet, WaitLimits};
@@ -148,7 +149,17 @@ impl Script {
         ending: Ending,
         deadline: Option<Instant>,
     ) -> Flow<()> {
+        let mut of_catalog = (ending == Ending::Committed
+            && self.work.attempt.catalog.has_uncommitted_changes())
+        .then(Box::<CatalogCommit>::default);
+        if of_catalog.is_some() && Box::pin(self.commit_with_others(engine)).await? {
+            return Ok(());
+        }
         loop {
+            if let Some(commit) = &mut of_catalog {
+                let identity = origin.as_ref().map(|it| it.identity);
+                Box::pin(commit.prepare(engine, &mut self.work, identity)).await?;
+            }
             self.work.transaction.check_notes_for(Some(self.work.locks.claimant()));
             let commits_here = ending == Ending::Committed && origin.is_some();
             let change = (commits_here && self.work.attempt.catalog.is_private)
@@ -156,16 +167,46 @@ impl Script {
             let outcome =
                 self.conclude(engine, origin.as_ref().map(|it| it.identity), ending).await;
             if let (Some(change), Ok(())) = (change, &outcome) {
+                of_catalog.take().into_iter().for_each(|it| it.finish(engine, &mut self.work));
                 Box::pin(engine.database().share(change)).await;
             }
             self.work.transaction.check_notes_for(None);
+            if let Some(commit) = &mut of_catalog
+                && matches!(outcome, Err(Stop::Retry(RetryCause::Conflict)))
+            {
+                self.phase = Phase::Running;
+                if Box::pin(commit.may_try_again(engine, &mut self.work)).await? {
+                    continue;
+                }
+            }
             let Err(Stop::Detour(Detour::Locked)) = outcome else { return outcome };
             self.phase = Phase::Running;
+            of_catalog.iter_mut().for_each(|it| it.take_back(&mut self.work));
             let origin = origin.as_deref_mut().map(Origin::reborrow);
             let mut executor = Executor::new(engine, &mut self.work, origin, routine::call);
             executor.deadline = deadline;
             Box::pin(executor.locking().take_passes()).await?;
         }
+    }
+
+    /// Returns false if the transaction has to commit by itself.
+    async fn commit_with_others(&mut self, engine: &Engine) -> Flow<bool> {
+        let Some(changes) = TemporaryChanges::of(engine, &mut self.work) else { return Ok(false) };
+        let Work { transaction, locks, .. } = &mut self.work;
+        transaction.check_notes_for(Some(locks.claimant()));
+        transaction.rely_on_reads();
+        let confirmed = transaction.confirm_midway().await;
+        transaction.check_notes_for(None);
+        if confirmed == Err(conclave_transaction::Error::Locked) {
+            return Ok(false);
+        }
+        confirmed?;
+        self.begin_commit();
+        let has_committed = changes.commit(engine).await?;
+        if !has_committed {
+            self.phase = Phase::Running;
+        }
+        Ok(has_committed)
     }
 
     /// Commits or confirms what has been run. Either proves that this instance was a member after the request came.

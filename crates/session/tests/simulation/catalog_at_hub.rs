@@ -30,9 +30,12 @@ impl Rig {
         world.until(5 * SECOND, || router.statistics().hub.is_some()).await;
         world.sleep(SECOND).await;
         let hub = router.statistics().hub.unwrap().node.0;
-        let (mut at_hub, changer) =
+        let (mut at_hub, mut changer) =
             (connect(&cluster, hub).await, connect(&cluster, 3 - hub).await);
         at_hub.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
+        // Or the first that it sends would be its reservation of identifiers.
+        changer.run("CREATE TABLE earlier ()").await;
+        world.sleep(SECOND).await;
         (Self { cluster, nodes: [hub, 3 - hub], at_hub }, changer)
     }
 

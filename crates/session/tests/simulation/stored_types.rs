@@ -6,6 +6,53 @@ use conclave_simulator::simulate;
 use crate::{assert_sound, connect, start};
 
 #[test]
+fn new_labels_reach_the_objects_and_rows_that_were_stored_before_them() {
+    for is_finalized in [false, true] {
+        simulate(0..1, move |world| async move {
+            let cluster = match is_finalized {
+                true => crate::start(&world, 2).await,
+                false => crate::start_at_level_5(&world).await,
+            };
+            let mut a = crate::connect(&cluster, 1).await;
+            a.run("CREATE TYPE e AS ENUM ('a', 'b'); CREATE TYPE c AS (e e); CREATE DOMAIN d AS e;
+                CREATE TABLE t (id e PRIMARY KEY, e e CHECK (e <> 'b'), l e[], d d, name text GENERATED ALWAYS AS (CASE WHEN e = 'a' THEN 'first' END) STORED);
+                CREATE INDEX ON t (e) WHERE e = 'a'; INSERT INTO t VALUES ('a', 'a', '{b,a}', 'a'); ALTER TABLE t ADD late e DEFAULT 'a';
+                CREATE FUNCTION f(c) RETURNS e LANGUAGE sql AS 'SELECT $1.e'; CREATE VIEW v AS SELECT l FROM t").await;
+            if is_finalized {
+                a.run("CREATE TABLE u (c c, l c[]); INSERT INTO u VALUES (ROW('a'), '{(a),(b)}')")
+                    .await;
+            }
+            a.run("ALTER TYPE e RENAME VALUE 'a' TO 'z'; ALTER TYPE e ADD VALUE 'a'; GRANT SELECT ON t TO PUBLIC").await;
+            for has_restarted in [false, true] {
+                let mut b = crate::connect(&cluster, 2).await;
+                assert_eq!(b.run("TABLE t").await, "z|z|{b,z}|z|first|z");
+                assert_eq!(
+                    b.run("SELECT late, l FROM t WHERE id = 'z' AND e = 'z'").await,
+                    "z|{b,z}"
+                );
+                assert_eq!(
+                    b.run("SELECT f(ROW('a')), 'a'::d, l || '{a}' FROM v").await,
+                    "a|a|{b,z,a}"
+                );
+                if is_finalized {
+                    assert_eq!(b.run("TABLE u").await, "(z)|{(z),(b)}");
+                    assert_eq!(
+                        b.run("SELECT count(*) FROM u WHERE c = '(a)' OR (l[1]).e = 'a'").await,
+                        "0"
+                    );
+                }
+                if !has_restarted {
+                    cluster.node(2).kill();
+                    cluster.node(2).restart();
+                    cluster.whole().await;
+                }
+            }
+            crate::assert_sound(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
 fn no_value_passes_for_one_of_another_type() {
     simulate(0..1, |world| async move {
         let cluster = start(&world, 1).await;

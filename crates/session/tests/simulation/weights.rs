@@ -236,8 +236,7 @@ fn known_issue_the_row_type_of_a_dropped_table_is_freed() {
 }
 
 #[test]
-#[should_panic(expected = "54000")]
-fn known_issue_a_roles_columns_do_not_keep_an_enum_from_being_altered() {
+fn a_roles_columns_do_not_keep_an_enum_from_being_altered() {
     simulate(0..1, async |world| {
         let cluster = start_with::<384>(&world).await;
         let (mut administrator, labels) =
@@ -249,6 +248,11 @@ fn known_issue_a_roles_columns_do_not_keep_an_enum_from_being_altered() {
             _ = app.query(&format!("CREATE TEMP TABLE t{n} ({columns})")).await;
         }
         administrator.run("ALTER TYPE state ADD VALUE 'late'").await;
+        administrator.run("ALTER TYPE state RENAME VALUE 'state_1' TO 'one'").await;
+        assert_eq!(
+            app.run("INSERT INTO t0 VALUES ('late', 'one') RETURNING c0, c1").await,
+            "late|one"
+        );
     });
 }
 

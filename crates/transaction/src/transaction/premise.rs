@@ -36,8 +36,11 @@ impl Transaction {
         let Some(key) = key.filter(|key| !self.has_written(TreeId::ROOT, key)) else {
             return Ok(false);
         };
+        let mark = self.attempt.proposal.reads.mark();
         let value = self.get(TreeId::ROOT, key, Intent::Read).await?.unwrap_or_default().to_vec();
         let Some(earlier) = self.attempt.proposal.reads.contradicted_by_last() else {
+            // A later renewal would replace only the first of two reads.
+            self.attempt.proposal.reads.truncate(mark);
             return Ok(false);
         };
         // Nobody else must wait with it.
@@ -53,6 +56,11 @@ impl Transaction {
         self.has_assumed_wrongly &= self.attempt.proposal.assumptions.is_empty();
         self.database.0.runtime.probe("transaction: a premise was renewed");
         Ok(true)
+    }
+
+    /// What it has found under a key that it has looked up, and so rests on.
+    pub fn value_read(&self, tree: TreeId, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.attempt.proposal.reads.lookup().value(tree, key)
     }
 
     fn premise_stands(&self) -> bool {

@@ -112,7 +112,7 @@ impl Transaction {
     }
 
     /// Whether it has lost so often that it needs the measures which work only on this member.
-    pub(crate) fn may_have_insisted(&self) -> bool {
+    pub fn may_have_insisted(&self) -> bool {
         let is_wide = self.attempt.proposal.reads.len() > WIDE_READS;
         self.conflicts >= if is_wide { 2 } else { CONFLICTS_BEFORE_INSISTING }
     }

@@ -50,7 +50,7 @@ select 'sent'::state
 begin; alter type state rename value 'new' to 'it''s'; select state from giro where id = 2; rollback; select state from giro where id = 2
 alter type state set schema archive; select id, state, pg_typeof(state) from giro order by id; select * from sent order by id
 create type leg as (s archive.state); create table legs (l leg)
-refused: alter type archive.state rename value 'new' to 'fresh'
+insert into legs values (row('new')); alter type archive.state rename value 'new' to 'fresh'; table legs
 -- A type's name is a cast.
 create type "Outcome" as enum ('paid'); create table receipt (id int); insert into receipt values (1); create domain code as text check (value <> '')
 alter table receipt add outcome "Outcome" not null default "Outcome"('paid'); table receipt

@@ -18,14 +18,14 @@ pub use self::batch::Batches;
 use self::build::{Pair, Right};
 use super::join::gives_row;
 use super::rows::Replay;
-use super::{Cursor, parallel};
+use super::{Cursor, Memo, parallel};
 use crate::executor::{Executor, Frame};
 use crate::spill::{JoinTable, Reader, hash, unpack};
 
 /// A subquery's value is remembered for a key whose partners take so many bytes.
 const REMEMBERED_FROM_BYTES: usize = 512;
 
-enum Table {
+pub enum Table {
     Shards(Vec<JoinTable>),
     /// Too many rows have one key, so they are read through for each left row.
     OnDisk(Reader),
@@ -286,7 +286,14 @@ async fn open(
     }
     let left =
         Cursor::chain(vec![Replay::of_current(&join.carried[0], frame, &executor.pool())?, left]);
+    let address = join.fixed_right.as_ref().map(|it| Arc::as_ptr(it).addr());
+    if let Some(Memo::Right(table)) = address.and_then(|it| frame.memo_at(it)) {
+        return Ok(Probe::cursor(join, left, table.clone()));
+    }
     let right = Right::read(executor, join, Cursor::Fresh, None, frame).await?;
+    if let (Some(address), Right::Whole(table)) = (address, &right) {
+        frame.remember(address, Memo::Right(table.clone()));
+    }
     right.join(executor, (node, join), left, frame).await
 }
 

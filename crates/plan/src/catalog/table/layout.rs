@@ -10,7 +10,7 @@ use conclave_transaction::{Columns, Prefixer, RowAge};
 use conclave_value::{Result, Value, key, row};
 
 use super::{Column, Path, Table};
-use crate::catalog::Index;
+use crate::catalog::{Index, renew_labels};
 use crate::stop::fail;
 
 /// A row that has passed [`Table::check_types`].
@@ -99,8 +99,17 @@ impl Table {
                 (true, false) => {
                     row::decode_into(&mut value, &mut values[column])?;
                     after_wanted = value.len();
+                    if matches!(
+                        values[column],
+                        Value::Labeled(_) | Value::Array(_) | Value::Record(_)
+                    ) {
+                        renew_labels(&mut values[column], self.columns[column].declared.base)?;
+                    }
                 }
-                (true, true) => values[column] = self.columns[column].missing.clone(),
+                (true, true) => {
+                    values[column] = self.columns[column].missing.clone();
+                    renew_labels(&mut values[column], self.columns[column].declared.base)?;
+                }
                 (false, false) => row::skip(&mut value)?,
                 (false, true) => {}
             }

@@ -7,23 +7,6 @@ use futures::future::join_all;
 
 use super::{fill, start};
 use crate::connect;
-use crate::statistics::shown;
-
-#[test]
-#[should_panic(expected = "they made each other run again")]
-fn known_issue_changes_of_different_objects_do_not_conflict() {
-    simulate(0..1, |world| async move {
-        let cluster = start(&world).await;
-        let create = async |node: u16| {
-            connect(&cluster, node).await.run("CREATE TEMPORARY TABLE scratch (id int)").await
-        };
-        join_all([1, 2].repeat(8).into_iter().map(create)).await;
-        let mut watcher = connect(&cluster, 1).await;
-        let lost = shown(&mut watcher, "failed_attempts", "CREATE TEMP%").await;
-        let lost: u32 = lost.split(' ').map(|it| it.parse::<u32>().unwrap()).sum();
-        assert!(lost < 16, "they made each other run again {lost} times");
-    });
-}
 
 #[test]
 fn the_longest_waiter_learns_of_a_tables_release_as_soon_as_a_newcomer() {
@@ -80,21 +63,6 @@ fn batches_that_draw_take_turns_without_deadlocks() {
 }
 
 #[test]
-#[should_panic(expected = "it compares every pair")]
-fn known_issue_duplicates_are_found_by_a_hash() {
-    simulate(0..1, |world| async move {
-        let cluster = start(&world).await;
-        let mut clerk = connect(&cluster, 1).await;
-        clerk.run("CREATE TABLE lines (id int PRIMARY KEY, reference int)").await;
-        clerk.run(&fill("lines", "g, g / 2", 1, 3000)).await;
-        let earlier = "SELECT FROM lines b WHERE b.reference = a.reference AND b.id < a.id";
-        let plan =
-            clerk.run(&format!("EXPLAIN DELETE FROM lines a WHERE EXISTS ({earlier})")).await;
-        assert!(plan.contains("Hash"), "it compares every pair: {plan}");
-    });
-}
-
-#[test]
 #[should_panic(expected = "it reads the whole table")]
 fn known_issue_an_index_with_a_computed_pattern_is_used() {
     simulate(0..1, |world| async move {
@@ -108,8 +76,7 @@ fn known_issue_an_index_with_a_computed_pattern_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "40001")]
-fn known_issue_renaming_a_label_rewrites_no_table() {
+fn renaming_a_label_rewrites_no_table() {
     simulate(0..1, |world| async move {
         let cluster = start(&world).await;
         let (mut clerk, mut report) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
@@ -119,5 +86,8 @@ fn known_issue_renaming_a_label_rewrites_no_table() {
         report.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE days").await;
         clerk.run("ALTER TYPE state RENAME VALUE 'done' TO 'settled'").await;
         assert_eq!(report.run("SELECT count(*) FROM orders").await, "3000");
+        clerk.run("ALTER TYPE state RENAME VALUE 'open' TO 'done'").await;
+        assert_eq!(clerk.run("SELECT state, count(*) FROM orders GROUP BY 1").await, "done|3000");
+        assert_eq!(clerk.run("SELECT state FROM orders WHERE id = 7").await, "done");
     });
 }

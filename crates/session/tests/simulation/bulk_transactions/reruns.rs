@@ -235,7 +235,7 @@ fn rival_bulk_transactions_do_not_use_up_the_identifiers() {
         let (one, other) = futures::future::join(migrate(1), migrate(2)).await;
         assert!(one.max(other) < 1 << 20, "the identifiers have come to {one} and {other}");
     })
-    .assert_reached(&["sql: the catalog changed under a draft"]);
+    .assert_reached(&["sql: reserved identifiers", "sql: a transaction became a draft"]);
 }
 
 /// On a snapshot, each look-up that no window answers asks every member.

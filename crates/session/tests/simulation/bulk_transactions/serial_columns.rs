@@ -21,7 +21,7 @@ const RETYPE: [&str; 2] = [
 
 /// It never draws, so it goes on during a run.
 const UPDATE: &str = "UPDATE t SET ticket = -ticket WHERE id = 20";
-const CHANGE_OF_SCHEMA: &str = "CREATE SEQUENCE s; DROP SEQUENCE s";
+const CHANGE_OF_SCHEMA: &str = "DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s";
 
 /// Each run takes over half a second.
 const BOUND: Duration = Duration::from_secs(10);
@@ -111,7 +111,7 @@ fn a_small_migration_that_sleeps_gets_past_other_changes_of_schema() {
         rival: CHANGE_OF_SCHEMA,
     };
     simulate(0..2, move |world| migrate_beside_writers(world, case))
-        .assert_reached(&["sql: a transaction became a draft"]);
+        .assert_reached(&["transaction: a premise was renewed"]);
 }
 
 #[test]
