@@ -13,4 +13,4 @@
 **Cost.** The first two fixes need level 7. A trial writes up to half a megabyte to the slow disk, and as much to a quick one. While a pair is that slow, and for 30 s after, a member whose data path alone is cut from one of its disks is not evicted for that.
 
 **Tests** (pages). `commits_pass_a_pair_of_vote_disks_that_barely_moves` was a known issue. `commits_pass_a_pair_that_reads_quickly_and_writes_slowly` fails with the planted `TrialsOnlyRead`; the simulator has a new fault for it.
-`nobody_is_evicted_for_a_pair_that_is_slow_for_all` was not run without its fix.
+`nobody_is_evicted_for_a_pair_that_is_slow_for_all` passes without its fix too, so the simulator does not yet show that bug. `short_probes_make_nobody_a_witness_against_a_member_that_fares_worse` (cluster) holds the rule.

@@ -400,3 +400,26 @@ impl Knowledge {
         }
     }
 }
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use conclave_types::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn short_probes_make_nobody_a_witness_against_a_member_that_fares_worse() {
+        let (config, start) = (crate::testing::Shape::new(3, 4).config(), Instant::default());
+        let mut knowledge = Knowledge::new(&config, NodeId(1), Token(1), start);
+        knowledge.now = start + 2 * CLEAR_AFTER;
+        let finding = |brief_until| {
+            let last_answer = Some(Exchange { asked: knowledge.now, ended: knowledge.now });
+            let trial =
+                Trial { last_answer, quick_since: Some(start), brief_until, ..Trial::default() };
+            let watch = DiskWatch { trial: Some(trial), ..DiskWatch::new(start) };
+            (knowledge.data_path(&watch), knowledge.data_flow(&watch))
+        };
+        assert_eq!(finding(start), (PathHealth::Clear, Flow::Quick));
+        assert_eq!(finding(start + BREVITY), (PathHealth::Passable, Flow::Fair));
+    }
+}
