@@ -322,6 +322,8 @@ pub(crate) struct Frames {
 struct Free {
     with_body: Vec<FrameId>,
     bare: Vec<FrameId>,
+    /// Frames are first taken in order, and none from this one on has ever been.
+    untouched: usize,
 }
 
 impl Frames {
@@ -334,6 +336,7 @@ impl Frames {
             free: Mutex::new(Free {
                 with_body: Vec::new(),
                 bare: (0..frame_count).rev().map(FrameId).collect(),
+                untouched: 0,
             })
             .into(),
         }
@@ -371,6 +374,11 @@ impl Frames {
         &self.frames
     }
 
+    /// Includes every frame that has a page now. Beside a hub, that is a small part of a cache.
+    pub fn touched(&self) -> &[Frame] {
+        &self.frames[..self.free.lock().untouched]
+    }
+
     #[inline]
     pub fn get(&self, id: FrameId) -> &Frame {
         &self.frames[id.0 as usize]
@@ -400,10 +408,9 @@ impl Frames {
     pub(super) fn bind(&self, page: PageId) -> Option<(FrameId, usize)> {
         let (id, left) = {
             let mut free = self.free.lock();
-            (
-                free.with_body.pop().or_else(|| free.bare.pop())?,
-                free.with_body.len() + free.bare.len(),
-            )
+            let id = free.with_body.pop().or_else(|| free.bare.pop())?;
+            free.untouched = free.untouched.max(id.0 as usize + 1);
+            (id, free.with_body.len() + free.bare.len())
         };
         self.get(id).page.store(page.0, Release);
         let previous = self.table_of(page).lock().insert(page, id);

@@ -173,7 +173,7 @@ impl BufferCache {
     /// The pages with a change from before `round` that may not be on disk.
     pub async fn pages_behind(&self, round: Round) -> Vec<PageId> {
         let mut pages = Vec::new();
-        for frames in self.frames.all().chunks(SCAN_FRAMES) {
+        for frames in self.frames.touched().chunks(SCAN_FRAMES) {
             pages.extend(frames.iter().filter(|it| it.is_behind(round)).filter_map(|it| it.page()));
             self.context.runtime.yield_now().await;
         }

@@ -75,7 +75,7 @@ impl WarmSpareCopy {
 }
 
 /// How much a set of warm spare copies holds.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Size {
     pub pages: usize,
     /// Those that have a copy.
@@ -93,17 +93,16 @@ impl Size {
         self.copies
             + (self.pending_bytes + (self.pages - self.copies) * OVERHEAD_BYTES) / BLOCK_SIZE
     }
-}
 
-impl std::iter::Sum for Size {
-    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
-        sizes.fold(Self::default(), |sum, size| Self {
-            pages: sum.pages + size.pages,
-            copies: sum.copies + size.copies,
-            unseeded: sum.unseeded + size.unseeded,
-            pending_bytes: sum.pending_bytes + size.pending_bytes,
-            thinned: sum.thinned + size.thinned,
-        })
+    /// This sum, once one of its parts has changed from `old` to `new`.
+    pub fn replacing(self, old: Self, new: Self) -> Self {
+        Self {
+            pages: self.pages - old.pages + new.pages,
+            copies: self.copies - old.copies + new.copies,
+            unseeded: self.unseeded - old.unseeded + new.unseeded,
+            pending_bytes: self.pending_bytes - old.pending_bytes + new.pending_bytes,
+            thinned: self.thinned - old.thinned + new.thinned,
+        }
     }
 }
 

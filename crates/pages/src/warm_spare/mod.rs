@@ -27,6 +27,7 @@
 mod absorb;
 mod follow;
 mod inheritance;
+mod partitions;
 mod seed;
 
 use std::collections::BTreeSet;
@@ -36,9 +37,10 @@ use std::sync::{Arc, OnceLock};
 use conclave_redo::{LogSpan, Lsn, Redo};
 use conclave_runtime::{Bug, Instant, Runtime, Watched};
 use conclave_types::{HashMap, HashSet, Member};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use self::inheritance::Inheritance;
+use self::partitions::{Locked, Partitions};
 use crate::cache::BufferCache;
 use crate::context::Context;
 use crate::file::DataFile;
@@ -48,7 +50,7 @@ use crate::peers::message::{Holding, Post, Selection};
 use crate::peers::report::Cover;
 use crate::peers::roster::{Partition, Roster};
 use crate::queue::Queue;
-use crate::replay::{LostRedo, Size, WarmSpareCopies, WarmSpareCopy};
+use crate::replay::{LostRedo, Size, WarmSpareCopy};
 use crate::witness::SHEET_PAGES;
 
 /// A warm spare is ready while at most one warm spare copy in so many lacks its page, if all fit.
@@ -57,7 +59,7 @@ const UNSEEDED_PART: usize = 16;
 /// All that has been learnt of one primary.
 pub(crate) struct Replica {
     primary: Member,
-    partitions: Box<[Mutex<WarmSpareCopies>]>,
+    partitions: Partitions,
     unseeded: Queue<PageId>,
     /// How far the log has been followed, or nothing once it is no longer to be. Held while
     /// records are absorbed.
@@ -166,15 +168,15 @@ impl Replica {
     fn new(primary: Member, is_second: bool) -> Arc<Self> {
         Arc::new(Self {
             primary,
-            partitions: Partition::all().map(|_| Mutex::default()).collect(),
+            partitions: Partitions::new(),
             unseeded: Queue::default(),
             followed_to: tokio::sync::Mutex::new(Some(Lsn::default())),
             state: Mutex::new(State { is_second, ..State::default() }),
         })
     }
 
-    fn partition(&self, partition: Partition) -> MutexGuard<'_, WarmSpareCopies> {
-        self.partitions[partition.index()].lock()
+    fn partition(&self, partition: Partition) -> Locked<'_> {
+        self.partitions.lock(partition)
     }
 
     /// Lets go of the copies, so that those of the lost pages can move into the cache.
@@ -209,7 +211,7 @@ impl Replica {
     }
 
     fn size(&self) -> Size {
-        Partition::all().map(|partition| self.partition(partition).size()).sum()
+        self.partitions.size()
     }
 
     /// The lost pages of `partition` that the logs mention, with their redo. `found` is what the rest of
