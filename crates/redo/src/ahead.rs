@@ -19,6 +19,7 @@ use conclave_cluster::VoteSlot;
 use conclave_runtime::Bug;
 use conclave_storage::Priority;
 use conclave_types::Member;
+use futures::future::try_join_all;
 
 use crate::Error;
 use crate::block::{Label, Testimony};
@@ -98,18 +99,20 @@ pub(crate) async fn fill(
         let label = Label::of_log(member, number);
         block.is_some_and(|block| ring.testimony(&block, label) == Testimony::Denies)
     };
-    let filler = ring.filler();
     let is_left_out = ring.runtime.planted(Bug("FillersAtFour"))
         && ring.quorum()?.vote_slots.get(4) == Some(&vote_slot);
     let silent = numbers.clone().filter(|&number| !denies(number) && !is_left_out);
-    let fillers = Vec::from_iter(silent.map(|number| (number, filler.clone())));
-    if !fillers.is_empty() {
+    let silent = Vec::from_iter(silent);
+    if !silent.is_empty() {
         ring.runtime.probe("redo: fillers are written ahead of the log");
     }
     // In the log's own lane, its blocks would wait behind each megabyte of these.
     let priority =
-        if fillers.len() as u64 > FIRST_STRETCH { Priority::Eviction } else { Priority::Redo };
-    Ok(ring.write_each(vote_slot, &fillers, priority).await?
+        if silent.len() as u64 > FIRST_STRETCH { Priority::Eviction } else { Priority::Redo };
+    let write =
+        |run: &[u64]| ring.write_fillers(vote_slot, run[0]..run[run.len() - 1] + 1, priority);
+    let writes = Vec::from_iter(silent.chunk_by(|one, next| one + 1 == *next).map(write));
+    Ok(!try_join_all(writes).await?.contains(&false)
         && ring.write_reach(vote_slot, member.incarnation, reach).await?)
 }
 

@@ -295,12 +295,38 @@ impl Ring {
         blocks: Bytes,
         priority: Priority,
     ) -> Result<bool, Error> {
-        loop {
-            let (epoch, mut rest) = (self.group.view()?.epoch, blocks.clone());
-            let write = |(offset, length)| {
+        self.persist_on(vote_slot, || {
+            let mut rest = blocks.clone();
+            try_join_all(self.pieces(places.clone()).map(move |(offset, length)| {
                 self.file.write_vote_slot(vote_slot.disk, offset, rest.split_to(length), priority)
-            };
-            if !try_join_all(self.pieces(places.clone()).map(write)).await?.contains(&false) {
+            }))
+        })
+        .await
+    }
+
+    /// The same for a filler in the place of each log block with these `numbers`.
+    pub(crate) async fn write_fillers(
+        &self,
+        vote_slot: VoteSlot,
+        numbers: Range<u64>,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        let filler = self.filler();
+        let fill =
+            |piece| self.file.fill_vote_slot(vote_slot.disk, piece, filler.clone(), priority);
+        let pieces = || self.pieces(Places::Log(numbers.clone()));
+        self.persist_on(vote_slot, || try_join_all(pieces().map(fill))).await
+    }
+
+    /// Repeats some `writes` until all have succeeded, or the vote slot has changed.
+    async fn persist_on<F: Future<Output = Result<Vec<bool>, conclave_storage::Error>>>(
+        &self,
+        vote_slot: VoteSlot,
+        writes: impl Fn() -> F,
+    ) -> Result<bool, Error> {
+        loop {
+            let epoch = self.group.view()?.epoch;
+            if !writes().await?.contains(&false) {
                 return Ok(true);
             }
             if self.quorum()?.vote_slots.contains(&vote_slot) {

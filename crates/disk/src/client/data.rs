@@ -103,10 +103,21 @@ impl DataClient {
         durability: Durability,
         priority: Priority,
     ) -> Pending<()> {
-        if data.len() > TRANSFER_MAX {
-            return Pending::failed(Error::too_large("a write", data.len() as u64, TRANSFER_MAX));
+        self.write_repeated(offset, (data, 1), durability, priority)
+    }
+
+    /// The same for `data` so many `times` over, which travels only once.
+    pub fn write_repeated(
+        &self,
+        offset: u64,
+        (data, times): (Bytes, u16),
+        durability: Durability,
+        priority: Priority,
+    ) -> Pending<()> {
+        let length = data.len() * usize::from(times);
+        if length > TRANSFER_MAX {
+            return Pending::failed(Error::too_large("a write", length as u64, TRANSFER_MAX));
         }
-        let (data, times) = without_repeats(data);
         let request =
             DataRequest::Write { offset, durable: durability == Durability::Durable, times };
         self.path(priority).submit(request, data, |_| Ok(()))
@@ -215,16 +226,6 @@ impl DataClient {
 
     fn path(&self, priority: Priority) -> &Pipeline<DataRequest> {
         &self.0.paths[priority as usize]
-    }
-}
-
-/// One block and a count, if `data` is nothing else. A log is prepared with megabytes of such
-/// blocks, and its commits would wait behind them on the network.
-fn without_repeats(data: Bytes) -> (Bytes, u16) {
-    let is_long = data.len() > BLOCK_SIZE && data.len().is_multiple_of(BLOCK_SIZE);
-    match is_long && data[BLOCK_SIZE..] == data[..data.len() - BLOCK_SIZE] {
-        true => (data.slice(..BLOCK_SIZE), (data.len() / BLOCK_SIZE) as u16),
-        false => (data, 1),
     }
 }
 

@@ -29,14 +29,41 @@ impl File {
         mut data: Bytes,
         priority: Priority,
     ) -> Result<bool, Error> {
+        let place = (disk, offset, data.len());
+        self.put_on_vote_slot(place, move |length| Payload::Data(data.split_to(length)), priority)
+            .await
+    }
+
+    /// The same for `length` bytes that are all copies of one `block`. They take no memory here, and stay off the network.
+    pub async fn fill_vote_slot(
+        &self,
+        disk: DiskId,
+        (offset, length): (u64, usize),
+        block: Bytes,
+        priority: Priority,
+    ) -> Result<bool, Error> {
+        assert_eq!(block.len(), BLOCK_SIZE);
+        let copies = move |length: usize| {
+            let times = (length / BLOCK_SIZE).try_into().expect("a span is one transfer");
+            Payload::Repeated(block.clone(), times)
+        };
+        self.put_on_vote_slot((disk, offset, length), copies, priority).await
+    }
+
+    /// `next` gives the payload of each span in turn, from its length.
+    async fn put_on_vote_slot(
+        &self,
+        (disk, offset, length): (DiskId, u64, usize),
+        mut next: impl FnMut(usize) -> Payload + Send + 'static,
+        priority: Priority,
+    ) -> Result<bool, Error> {
         let file = self.clone();
         let write = async move {
-            let (disks, access) = (&file.node.disks, file.access_to(offset, data.len()).await?);
+            let (disks, access) = (&file.node.disks, file.access_to(offset, length).await?);
             assert!(access.map.is_ring(), "storage invariant 3: a write leaves copies out");
             let mut writes = Vec::new();
-            for span in access.spans(offset..offset + data.len() as u64) {
-                let payload = Payload::Data(data.split_to(span.len()));
-                let put = disks.puts(&span, payload).find(|put| put.disk == disk);
+            for span in access.spans(offset..offset + length as u64) {
+                let put = disks.puts(&span, next(span.len())).find(|put| put.disk == disk);
                 let Some(put) = put else { return Ok(false) };
                 writes.push(disks.write_vote_slot(put, priority));
             }

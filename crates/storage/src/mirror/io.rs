@@ -70,6 +70,8 @@ pub(crate) enum Payload {
     Data(Bytes),
     /// For blocks that take the place of the only ones with their contents, and so must not tear.
     Whole(Bytes),
+    /// One block, so many times over.
+    Repeated(Bytes, u16),
     Zeros(u64),
 }
 
@@ -78,6 +80,9 @@ impl Put {
         match &self.payload {
             Payload::Data(data) | Payload::Whole(data) => {
                 self.offset..self.offset + data.len() as u64
+            }
+            Payload::Repeated(block, times) => {
+                self.offset..self.offset + block.len() as u64 * u64::from(*times)
             }
             Payload::Zeros(length) => self.offset..self.offset + length,
         }
@@ -92,6 +97,9 @@ impl Put {
         match &self.payload {
             Payload::Data(data) => client.write(self.offset, data.clone(), durability, priority),
             Payload::Whole(data) => client.write_whole(&[(self.offset, data.clone())], priority),
+            Payload::Repeated(block, times) => {
+                client.write_repeated(self.offset, (block.clone(), *times), durability, priority)
+            }
             Payload::Zeros(length) => client.zero(self.offset, *length, priority),
         }
     }
