@@ -181,9 +181,10 @@ pub fn instance(directory: &Directory, arguments: &InstanceArguments) -> Result<
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads =
         arguments.threads.map_or_else(|| deployment.config.threads_for(own, cores), usize::from);
+    let share = deployment.config.share_for(own, cores).unwrap_or(threads);
 
     let _log = arguments.common.prepare();
-    Runtime::run(threads, async |runtime| {
+    Runtime::run_beside_others(threads, share, async |runtime| {
         survive_hangups(&runtime)?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

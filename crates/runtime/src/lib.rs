@@ -65,7 +65,16 @@ impl Runtime {
         threads: usize,
         main: impl FnOnce(Runtime) -> F,
     ) -> io::Result<F::Output> {
-        real::run(threads, main)
+        real::run(threads, threads, main)
+    }
+
+    /// The same for a process whose `share` of its machine is only so many processors. It uses more while it keeps those busy.
+    pub fn run_beside_others<F: Future>(
+        threads: usize,
+        share: usize,
+        main: impl FnOnce(Runtime) -> F,
+    ) -> io::Result<F::Output> {
+        real::run(threads, share, main)
     }
 
     /// A handle over `host`. Only the simulator needs this.

@@ -176,9 +176,19 @@ impl Config {
     /// machine get four times their share each, since the one that holds the hot rows does most of the
     /// work.
     pub fn threads_for(&self, instance: &InstanceConfig, cores: usize) -> usize {
-        let neighbours =
-            self.instances.iter().filter(|it| it.sql.shares_a_machine_with(&instance.sql));
-        instance.threads.unwrap_or_else(|| (4 * cores / neighbours.count()).min(cores).max(2))
+        let usual = (4 * cores / self.instances_beside(instance)).min(cores).max(2);
+        instance.threads.unwrap_or(usual)
+    }
+
+    /// How many of those `cores` it may count on, unless it is the only instance there. A quarter is left to disks and clients.
+    pub fn share_for(&self, instance: &InstanceConfig, cores: usize) -> Option<usize> {
+        let instances = self.instances_beside(instance);
+        (instances > 1).then(|| (3 * cores / 4 / instances).max(2))
+    }
+
+    /// Those on its machine, counting itself.
+    fn instances_beside(&self, instance: &InstanceConfig) -> usize {
+        self.instances.iter().filter(|it| it.sql.shares_a_machine_with(&instance.sql)).count()
     }
 
     /// An instance like `model`, but for its id and host. The ports that the cluster itself uses are as far from the

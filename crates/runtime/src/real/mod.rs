@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is where real clocks and threads come from")]
 
 mod alert;
+mod demand;
 mod device;
 mod last_words;
 mod poller;
@@ -46,6 +47,7 @@ const SHUTDOWN_LIMIT: Duration = Duration::from_secs(1);
 
 pub(crate) fn run<F: Future>(
     threads: usize,
+    share: usize,
     main: impl FnOnce(Runtime) -> F,
 ) -> io::Result<F::Output> {
     let start = |handle: &Handle, pool| {
@@ -65,7 +67,7 @@ pub(crate) fn run<F: Future>(
         io::Result::Ok(async move { main(scope.runtime()).await })
     };
     if threads > 1 {
-        let pool = Pool::start(threads)?;
+        let pool = Pool::start(threads, share)?;
         let output = start(pool.handle(), Some(pool.clone())).map(|it| pool.handle().block_on(it));
         pool.close(SHUTDOWN_LIMIT);
         return output;

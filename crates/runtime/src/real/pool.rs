@@ -3,7 +3,8 @@
 //! Waking a thread costs about as much as serving a payment. A pool that steals work wakes one
 //! whenever two tasks are ready, and so spent up to a quarter of an instance on that (journal 220). Here all
 //! tasks wait in one queue, and a further thread is called only once that has not been empty for a
-//! while. Tokio still provides the sockets and timers: the workers take turns to poll its driver.
+//! while, and on a shared machine only as far as `demand` allows. Tokio still provides the sockets and timers: the workers
+//! take turns to poll its driver.
 //!
 //! Clients that converse wait for every such wake-up, many times in a row. So in a *hurry* a worker that runs out of work
 //! polls before it sleeps: the last for a moment, and any other for no longer than it has worked (journal 1040).
@@ -32,6 +33,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::STACK_BYTES;
 use super::alert::{Alert, HURRY, POLL_SPAN};
+use super::demand::Demand;
 use super::run_queue::RunQueue;
 use super::threads::own_idle_time;
 use crate::BusyMutex;
@@ -93,6 +95,7 @@ struct State {
     served_at: Instant,
     hurried_until: Instant,
     alert: Alert,
+    demand: Demand,
     driver: Driver,
     workers: Vec<Worker>,
     /// The last to fall asleep is woken first, as its cache is the warmest.
@@ -120,12 +123,15 @@ impl Worker {
         Self { came_at: now, is_running: false, worked_at: now, credit: Duration::ZERO }
     }
 
-    fn come(&mut self, now: Instant) {
+    /// Returns the time of the task that it comes from.
+    fn come(&mut self, now: Instant) -> Duration {
         let time = now - std::mem::replace(&mut self.came_at, now);
         if std::mem::take(&mut self.is_running) {
             (self.worked_at, self.credit) = (now, (self.credit + time).min(CREDIT_MAX));
+            time
         } else {
             self.credit = self.credit.saturating_sub(time);
+            Duration::ZERO
         }
     }
 }
@@ -151,7 +157,7 @@ enum Duty {
 }
 
 impl Pool {
-    pub fn start(width: usize) -> io::Result<Arc<Self>> {
+    pub fn start(width: usize, share: usize) -> io::Result<Arc<Self>> {
         let own = Arc::new(OnceLock::<Weak<Self>>::new());
         let hook = {
             let own = own.clone();
@@ -168,6 +174,7 @@ impl Pool {
             served_at: now,
             hurried_until: now,
             alert: Alert::of_this_process(now),
+            demand: Demand::new(share, now),
             driver: Driver::FreeSince(now),
             workers: Vec::new(),
             sleepers: Vec::new(),
@@ -412,7 +419,8 @@ impl Pool {
         let now = Instant::now();
         let mut state = self.state.lock_busy();
         state.served_at = now;
-        state.workers[worker].come(now);
+        let worked = state.workers[worker].come(now);
+        state.demand.add(worked, now);
         if has_driven {
             state.driver = Driver::FreeSince(now);
         }
@@ -425,7 +433,9 @@ impl Pool {
             state.backlog_since = None;
         } else if now - *state.backlog_since.get_or_insert(now) > state.patience(now) {
             state.backlog_since = Some(now);
-            self.call_worker(state);
+            if state.awake() < state.demand.threads() + state.aside || now < state.hurried_until {
+                self.call_worker(state);
+            }
         }
         duty
     }
