@@ -1073,6 +1073,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [1401. Lost pages are passed on to the home that uses them](decisions/1401-lost-pages-are-passed-on.md), measured [on separate machines](checks/a-hub-that-is-never-cold.md)
 - [A half-filled warm spare was thrown away](bugs/a-half-filled-spare-was-thrown-away.md)
 - [1230. Only pages that leave just after they came count as a fight](decisions/1230-only-brief-stays-count-as-a-fight.md), found by [sixteen instances against four](checks/sixteen-against-four.md)
+- [1410. Threads beyond a share, and the suspects of the bad seconds taken away](decisions/1410-threads-beyond-a-share.md)
 - [1420. A payment that crosses runs at its busiest leaf](decisions/1420-crossing-payments-run-at-their-busiest-leaf.md)
 - [1421. Spreading must pay, and come to rest](decisions/1421-spreading-must-pay-and-come-to-rest.md)
 - [Where the time of many tenants goes](checks/many-tenants.md)
