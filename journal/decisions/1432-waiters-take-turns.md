@@ -17,4 +17,15 @@ Whoever finds the table free does not ask for a turn, so a lone upload pays noth
 | Take the last run's rows in the order of their keys. | No deadlocks either, but each waiter would hold its lower rows against single payments. |
 | A queue in the catalog. | Each entry would make the table's payments start again. |
 
+*Wrong guess:* that a waiter could stay where it is. At the start of a load the rows have no home, and those who queued at their origins then ran there, one by one, for ten seconds. They now follow their rows.
+
+| real processes, an unoptimised build on a busy machine, one run each | as reported for 0.6.0 | now |
+|---|---|---|
+| sixteen uploads: median, longest | 1.6 and 30 s | 4.7 and 6.2 s, at 3.3 a second |
+| 64 batches that draw: longest | 34 s | 5.2 s, and 0.9 s once they follow their rows |
+
+The rates of the two columns cannot be compared. Uploads that have collided now check their keys one at a time, and what that costs has not been measured.
+
+**Batches that draw nothing** still stall as a load begins. In three runs it was only the first two seconds, while two instances ran them and waited for each other's pages. Nothing was changed for that.
+
 A turn at rows ends after 0.25 s, so one batch that waits for an idle client does not stop all others.

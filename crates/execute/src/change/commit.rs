@@ -109,18 +109,7 @@ impl Changer<'_, '_> {
         );
         read.retain(|tree| !work.bulk_transaction().guarded.contains(tree));
         held.extend(work.bulk_transaction().guarded.iter().copied().map(TableLockTarget::Table));
-        // Under a narrow lock a table changes like one that it only reads.
-        let gaps = match self.executor.holding().cover().await? {
-            Cover::Narrow { tables, gaps } if tables.is_empty() || !needs_reads => {
-                read.extend(tables);
-                Some(gaps)
-            }
-            _ => None,
-        };
-        if needs_reads {
-            let extents = &mut self.executor.work.bulk_transaction().extents;
-            held.iter().filter_map(|it| it.table()).for_each(|it| extents.widen(it));
-        }
+        let gaps = self.gaps_under_narrow_locks(&held, &mut read, needs_reads).await?;
         let flush = self.executor.work.transaction.flush_beneath_ingested_runs();
         self.executor.enter_stage(Stage::CatchingUp);
         self.executor.await_workers(flush).await??;
@@ -152,23 +141,47 @@ impl Changer<'_, '_> {
                 self.executor.work.bulk_transaction().newcomers.escalate(&names);
             }
             let outcome = self.catch_up_and_lock(&held, &read, holds_feed).await;
-            // Writers need wait for the next run only if they are what has ended this one.
-            if outcome.is_err() && !self.executor.work.transaction.is_stale() {
-                if !self.executor.work.bulk_transaction().has_had_turn {
-                    self.executor.holding().release_late_table_locks();
-                }
-            } else if outcome.as_ref().is_err_and(Stop::is_conflict)
-                && needs_reads
-                && self.executor.work.bulk_transaction().has_lost_often()
-            {
-                // Only the client may decide that the writers of a table which it only reads are to wait.
-                let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
-                return Err(Stop::Abort(Abort::Lost(not_serializable(detail))));
-            }
-            outcome?;
+            outcome.map_err(|stop| self.fail_to_catch_up(stop, needs_reads))?;
             self.executor.engine.runtime().probe("sql: a draft caught up");
         }
         Ok(Settled { base, changes, held, excludes: exclusion(&read), let_in, holds_feed })
+    }
+
+    /// The trees whose gaps it has locked in place of its new keys, unless it cannot take its place at its snapshot.
+    /// A table under a narrow lock changes like one that is only `read`, and is added to those.
+    async fn gaps_under_narrow_locks(
+        &mut self,
+        held: &[TableLockTarget],
+        read: &mut Vec<TreeId>,
+        needs_reads: bool,
+    ) -> Flow<Option<Vec<TreeId>>> {
+        let cover = self.executor.holding().cover().await?;
+        if needs_reads {
+            let extents = &mut self.executor.work.bulk_transaction().extents;
+            held.iter().filter_map(|it| it.table()).for_each(|it| extents.widen(it));
+        }
+        Ok(match cover {
+            Cover::Narrow { tables, gaps } if tables.is_empty() || !needs_reads => {
+                read.extend(tables);
+                Some(gaps)
+            }
+            _ => None,
+        })
+    }
+
+    fn fail_to_catch_up(&mut self, stop: Stop, needs_reads: bool) -> Stop {
+        let work = &mut *self.executor.work;
+        // Writers need wait for the next run only if they are what has ended this one.
+        if !work.transaction.is_stale() {
+            if !work.bulk_transaction().has_had_turn {
+                self.executor.holding().release_late_table_locks();
+            }
+        } else if stop.is_conflict() && needs_reads && work.bulk_transaction().has_lost_often() {
+            // Only the client may decide that the writers of a table which it only reads are to wait.
+            let detail = "It changes a view, a routine or a role, and reads tables that keep changing. LOCK them.";
+            return Stop::Abort(Abort::Lost(not_serializable(detail)));
+        }
+        stop
     }
 
     async fn has_held_feed_since(&mut self, base: &Catalog) -> Flow<bool> {

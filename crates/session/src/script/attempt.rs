@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use conclave_execute::answers::Digest;
 use conclave_execute::catalog::{CatalogCommit, TemporaryChanges};
 use conclave_execute::change::Changer;
 use conclave_execute::executor::{Executor, Origin, timed_out};
@@ -28,9 +29,16 @@ impl Script {
     async fn prepare_attempt(
         &mut self,
         engine: &Engine,
+        origin: Option<&mut Origin<'_>>,
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<()> {
+        origin.as_ref().inspect(|origin| self.allow_interruption(origin.identity));
+        if self.work.locks.takes_turns() {
+            let own = origin.map(Origin::reborrow);
+            let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
+            Box::pin(executor.locking().await_turn()).await?;
+        }
         let request = &mut self.work.request;
         request.ends_with_statement =
             self.closes && self.first == 0 && (self.steps.len() == 1 || request.is_one_statement);
@@ -59,13 +67,7 @@ impl Script {
         start: usize,
         access_set: &AccessSet,
     ) -> Flow<Ended> {
-        origin.as_ref().inspect(|origin| self.allow_interruption(origin.identity));
-        if self.work.locks.takes_turns() {
-            let own = origin.as_deref_mut().map(Origin::reborrow);
-            let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
-            Box::pin(executor.locking().await_turn()).await?;
-        }
-        self.prepare_attempt(engine, start, access_set).await?;
+        self.prepare_attempt(engine, origin.as_deref_mut(), start, access_set).await?;
         let own = origin.as_deref_mut().map(Origin::reborrow);
         let mut executor = Executor::new(engine, &mut self.work, own, routine::call);
         if start == 0 && executor.work.is_bulk_transaction() {
@@ -107,14 +109,9 @@ impl Script {
             && commits()
             && let Err(stop) = Box::pin(self.block.discharge(&mut executor)).await
         {
-            if let Stop::Detour(Detour::LockedOut(table)) = stop {
-                Box::pin(executor.holding().outlast_table_lock(table)).await?;
-            }
-            let Stop::Error(error) = stop else { return Err(stop) };
             // The last statement seems to fail, if the client has yet to hear of it. But all steps were run.
-            let last = self.steps[self.first..].last();
-            _ = last.is_some_and(|it| !it.is_framing()) && executor.work.answers.take_back(mark);
-            answer_with(error, &mut executor)?;
+            let last = self.steps[self.first..].last().filter(|it| !it.is_framing());
+            Box::pin(fail_duty(stop, last.map(|_| mark), &mut executor)).await?;
             failed = Some(self.steps.len() - self.first);
         }
         let ending = self.block.ending(self.closes);
@@ -312,6 +309,20 @@ async fn fail_step(block: &mut Block, stop: Stop, executor: &mut Executor<'_>) -
     answer_with(error, executor)?;
     block.fail(executor.work);
     Ok(())
+}
+
+/// The same for a deferred check or trigger. Its error replaces the answers since the `mark`, if they have not left.
+async fn fail_duty(
+    stop: Stop,
+    mark: Option<(Option<Digest>, usize)>,
+    executor: &mut Executor<'_>,
+) -> Flow<()> {
+    if let Stop::Detour(Detour::LockedOut(table)) = stop {
+        executor.holding().outlast_table_lock(table).await?;
+    }
+    let Stop::Error(error) = stop else { return Err(stop) };
+    _ = mark.is_some_and(|mark| executor.work.answers.take_back(mark));
+    answer_with(error, executor)
 }
 
 /// Returns whether the transaction's outcome must be stored once it has been concluded.
