@@ -22,6 +22,7 @@ The holder compares its new keys with the changes since its snapshot, in rounds,
 
 - A job that updates only after its long query has one more run, without a lock, to find its keys.
 - An interactive job in a busy table gets 40001 if a later request changes other rows. It used to commit, by stopping the table. In a table that nobody else writes it still takes the whole lock.
+- An independent test found that this is wider. Deleting the same row, or changing an indexed column of it, fails too: naming all index entries of a named row, and the indexes' gaps, should mend that, and was not built. So does a first write to another table, whose replay used to give the same answers only because the payments stood still.
 - A retry that read only the tables it wrote used to let reports in. A narrow lock does not.
 - Two such jobs on one table still run one after the other.
 
