@@ -34,6 +34,8 @@ Eight instances, one run each, on a busy machine.
 **The wrong guess** was that only leaves with hundreds of writes a second matter. With slow logs far quieter ones jam, and a jam that has formed lasts. So the weight is low, and a lone hub counts its leaves before its first move.
 The 50 is by arithmetic: in a pipeline a call for another home costs two more round trips, which a leaf of about 100 writes a second repays.
 
+On [sixteen machines](../checks/many-tenants.md#on-separate-machines), with 1421 and longer chains, a chain's wait for pages fell from 54 ms to 23, and the rate rose from 191,000 to 265,000. The three were not measured apart there.
+
 ## The cost
 
 One commit in 31 looks up its leaves in a table, under its latches, while any table is hot. With several homes an origin looks up all of a call's written rows, and no longer stops at a majority.

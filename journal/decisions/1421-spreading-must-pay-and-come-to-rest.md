@@ -32,3 +32,4 @@ A new hub knows nothing of the last one's rate, and has only the rule for jams.
 - A home *lags* if its queue is over 25 ms and four times the median. It takes no work. After 2.5 s its load counts as 1.6 times the mean, so it gives a third away. Half of that handicap is gone after 90 s.
 
 On 16 instances of one machine, 0.6.0 made 48 moves in 40 s, and this 21 in 30 s, in each of three runs. Fifteen of them give the members their first work.
+On [separate machines](../checks/many-tenants.md#on-separate-machines) it was 57 and 69 against 29 and 30.

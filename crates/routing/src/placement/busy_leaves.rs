@@ -84,9 +84,13 @@ impl ToldLeaves {
             *age <= INTERVALS_OF_MEMORY
         });
         let mut all = Vec::from_iter(self.0.values().flat_map(|it| it.0.iter().cloned()));
-        all.sort_by(|a, b| {
-            let order = (a.tree, &a.keys.high).cmp(&(b.tree, &b.keys.high));
-            order.then(b.writes_per_second.cmp(&a.writes_per_second))
+        all.sort_by(|a, b| (a.tree, &a.keys.high).cmp(&(b.tree, &b.keys.high)));
+        // A leaf that keeps moving is written at several homes.
+        all.dedup_by(|next, kept| {
+            let is_same = (next.tree, &next.keys.high) == (kept.tree, &kept.keys.high);
+            let more = if is_same { next.writes_per_second } else { 0 };
+            kept.writes_per_second = kept.writes_per_second.saturating_add(more);
+            is_same
         });
         BusyLeaves { all, least_rate: least_rate(settings) }
     }
@@ -94,7 +98,7 @@ impl ToldLeaves {
 
 #[derive(Default)]
 pub(super) struct BusyLeaves {
-    /// By their trees and high fences, and of equals the busiest first.
+    /// By their trees and high fences.
     all: Vec<BusyLeaf>,
     least_rate: u32,
 }
@@ -169,5 +173,13 @@ mod tests {
         assert_eq!([10, 20].map(|key| home(&mut leaves, key, Side::Below)), [1, 2]);
         assert_eq!(home(&mut leaves, 15, Side::At), 1, "what is not told again is forgotten");
         assert_eq!(home(&mut told(&[(10, 20, 100.0), (3, 5, 150.0)]), 15, Side::At), 1);
+    }
+
+    #[test]
+    fn the_writes_of_one_leaf_at_several_homes_add_up() {
+        let mut leaves = told(&[(10, 20, 25.0)]);
+        assert_eq!(home(&mut leaves, 15, Side::At), 1);
+        leaves.hear(member(3), leaves.0[&member(2)].0.clone());
+        assert_eq!(home(&mut leaves, 15, Side::At), 2);
     }
 }

@@ -15,8 +15,8 @@ const FADING: f64 = 0.7;
 /// Homes are slower if they have less than this share of the hub's rate, for so many intervals,
 const SLOWER: f64 = 0.85;
 const INTERVALS_OF_LOSING: u32 = 8;
-/// and clients wait so many times as long. Otherwise they only send less.
-const LONGER: f64 = 1.15;
+/// although over this share of as many requests are under way. Otherwise clients only send less, or have stopped.
+const WAITING: f64 = 0.9;
 /// Once homes have not been slower for so many, only moving pages can be held against them. A failing disk must not be.
 const INTERVALS_OF_TRIAL: u32 = 60;
 
@@ -109,9 +109,9 @@ impl Figures {
             && self.pages_out > self.pages_in * RETURNING_OF_HINDRANCE
     }
 
-    fn waits_longer_than(&self, other: &Self) -> bool {
-        other.waited > 0.0
-            && self.waited * other.transactions > other.waited * self.transactions * LONGER
+    /// Whether it has a lower rate, and not just because clients send less.
+    fn is_slower_than(&self, other: &Self) -> bool {
+        self.transactions < other.transactions * SLOWER && self.waited > other.waited * WAITING
     }
 }
 
@@ -149,19 +149,16 @@ impl Payoff {
 
     fn has_lost(&mut self, is_dealt: bool, scene: &Scene) -> bool {
         let (now, is_on_trial) = (self.now, is_dealt && self.passed < INTERVALS_OF_TRIAL);
-        let is_slower = self.alone.is_some_and(|alone| {
-            now.transactions < alone.transactions * SLOWER
-                && (now.is_hindered(PAGING_OF_HINDRANCE)
-                    || is_on_trial && now.waits_longer_than(&alone))
-        });
+        let is_slower = self.alone.is_some_and(|alone| now.is_slower_than(&alone))
+            && (is_on_trial || now.is_hindered(PAGING_OF_HINDRANCE));
         let room = if self.failures == 0 { ROOM_OF_A_COLD_HUB } else { ROOM_OF_A_WARM_HUB };
         let limit = self.alone.filter(Figures::has_queue).map(|it| it.transactions * room);
         let is_jammed = is_dealt
+            && now.transactions >= scene.split_load()
             && now.is_hindered(PAGING_OF_A_JAM)
             && limit.is_none_or(|limit| now.transactions < limit);
         self.passed += u32::from(is_on_trial && !is_slower);
-        let is_busy = now.transactions >= scene.split_load() / 2.0;
-        (count_while(&mut self.losing, is_slower && is_busy) >= INTERVALS_OF_LOSING)
+        (count_while(&mut self.losing, is_slower) >= INTERVALS_OF_LOSING)
             | (count_while(&mut self.jammed, is_jammed) >= INTERVALS_OF_A_JAM)
     }
 

@@ -401,7 +401,9 @@ impl Planner {
         // Of equals the first member comes last, as it is usually the control node.
         loads.sort_by(|a, b| a.1.total_cmp(&b.1).then(b.0.cmp(&a.0)));
         let settled = Vec::from_iter(loads.iter().filter(|it| !self.moves.contains_key(&it.0)));
-        let Some(&&(to, least)) = settled.iter().find(|it| !self.pace.lags(it.0)) else { return };
+        let Some(&&(to, least)) = settled.iter().find(|it| !self.pace.lags(it.0)) else {
+            return;
+        };
         let under_way = self.moves.values().filter(|it| it.is_under_way).count();
         let homes = loads.iter().filter(|it| it.1 > 0.0).count().saturating_sub(under_way);
         if under_way >= if least > 0.0 { 1 } else { homes.min(MOVES_AT_ONCE_MAX) } {
@@ -636,6 +638,16 @@ mod tests {
             assert_eq!(rig.run(30, &traffic), 0);
             feel(rig, 3000, 0, 0.0);
             assert_eq!(rig.run(30, &traffic), 0);
+        });
+    }
+
+    #[test]
+    fn the_last_requests_of_a_load_that_has_ended_gather_nothing() {
+        with_members(2, |rig| {
+            let traffic = spread(rig, 9000);
+            feel(rig, 600, 0, 0.9);
+            rig.loads.values_mut().for_each(|load| load.strain.waited /= 10);
+            assert_eq!(rig.run(8, &traffic), 0);
         });
     }
 
