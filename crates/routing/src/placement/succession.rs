@@ -4,7 +4,7 @@
 //! which keeps copies of them (see `conclave_pages`). If that is ready when the home dies or drains, the
 //! work stays together and merely goes to another address. A member stands by for one home at most.
 //! A hub that is the only home has a second warm spare, which then moves up, so the next is never without one.
-//! Of the two, one that is ready goes first, and then one that is well.
+//! Of the two, one that is ready goes first, then one of another zone, and then one that is well.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,8 +61,11 @@ impl WarmSpares {
     }
 
     /// The members choose the heir, and the warm spares who recovers. This way both choose the first.
-    fn fittest_first(mut self, ailing: &[Member]) -> Self {
-        self.0.sort_by_key(|it| Reverse(it.map(|it| (it.is_ready, !ailing.contains(&it.member)))));
+    fn fittest_first(mut self, home: Member, view: &View, ailing: &[Member]) -> Self {
+        let fitness = |WarmSpare { member, is_ready }| {
+            (is_ready, are_apart(view, home, member), !ailing.contains(&member))
+        };
+        self.0.sort_by_key(|it| Reverse(it.map(fitness)));
         self
     }
 
@@ -156,7 +159,7 @@ impl Succession {
             let stays = |it: &WarmSpare| !has_better || are_apart(view, home, it.member);
             let warm_spares =
                 WarmSpares::of(last.warm_spares.on_duty(view).filter(stays).take(most).map(review))
-                    .fittest_first(ailing);
+                    .fittest_first(home, view, ailing);
             let has_settled = tenure.intervals > INTERVALS_OF_SETTLING || own.is_leaving;
             // For a home that is leaving, each borrows all the pages in use.
             if has_settled
