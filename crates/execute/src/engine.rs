@@ -20,6 +20,7 @@ use crate::activity::Sessions;
 use crate::deadline::{Deadline, LAST_DUTY, Pulse, Verdict};
 use crate::executor::Tenancies;
 use crate::executor::raised::RaisedQuotas;
+use crate::large::extents::Shortfalls;
 use crate::loader::Loader;
 use crate::locks::blockade::{Blockers, end_blocker};
 use crate::locks::exclusive_locks::LastingExclusiveLocks;
@@ -168,6 +169,7 @@ struct Shared {
     raised_quotas: RaisedQuotas,
     locks: Locks,
     losers: Arc<Losers>,
+    shortfalls: Shortfalls,
     blockers: Blockers,
     lasting_exclusive_locks: LastingExclusiveLocks,
     tenancies: Arc<Tenancies>,
@@ -197,6 +199,7 @@ impl Engine {
                 spill_budget: Budget::of_disks(settings.spill_bytes),
                 samples: Samples::default(),
                 losers: Arc::default(),
+                shortfalls: Shortfalls::default(),
                 retry_counts: RetryCounts::default(),
                 statistics: Statistics::new(router.database().clock().day().now()),
                 feed: Default::default(),
@@ -449,6 +452,10 @@ impl Engine {
         work: impl Future<Output = Flow<T>>,
     ) -> Result<T, SqlError> {
         self.unless_given_up(None, work).await.ok_or_else(not_serving)?.map_err(Stop::into_error)
+    }
+
+    pub(crate) fn shortfalls(&self) -> &Shortfalls {
+        &self.0.shortfalls
     }
 
     pub(crate) fn losers(&self) -> &Arc<Losers> {

@@ -7,14 +7,15 @@
 //!
 //! A run that does not know its keys yet goes on without a lock, to find them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use conclave_plan::catalog::{Catalog, Edit, Exclusion, Holder, LockedRows, Object, Table};
+use conclave_plan::catalog::{Catalog, Edit, Exclusion, Holder, LockedRows, Object, Oid, Table};
 use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{LockedKeys, TreeId, UnnamedKeys};
 use conclave_types::Level;
+use parking_lot::Mutex;
 
 use crate::Engine;
 use crate::executor::Executor;
@@ -27,6 +28,30 @@ const NAMED_INSERTS_MAX: usize = 32;
 const MISSES_MAX: u32 = 2;
 /// A run looks whether its rows are still few when it has noted so many locks, and at each doubling.
 const FIRST_REVIEW: usize = 2048;
+
+/// The oldest of more such tables is forgotten.
+const SHORTFALLS_MAX: usize = 64;
+
+/// The tables on which a role's open transaction had a narrow lock when it failed with 40001. Its client will send it again,
+/// and it would fail again. So the next one locks the whole table.
+#[derive(Default)]
+pub(crate) struct Shortfalls(Mutex<VecDeque<(Option<Oid>, TreeId)>>);
+
+impl Shortfalls {
+    fn note(&self, role: Option<Oid>, table: TreeId) {
+        let mut all = self.0.lock();
+        if all.len() == SHORTFALLS_MAX {
+            all.pop_front();
+        }
+        all.push_back((role, table));
+    }
+
+    fn take(&self, role: Option<Oid>, table: TreeId) -> bool {
+        let mut all = self.0.lock();
+        let position = all.iter().position(|&it| it == (role, table));
+        position.and_then(|it| all.remove(it)).is_some()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Extents {
@@ -119,6 +144,14 @@ impl Work {
         }
     }
 
+    /// For a transaction that has failed with 40001.
+    pub fn note_shortfalls(&mut self, engine: &Engine) {
+        if self.is_bulk_transaction() {
+            let busy = &self.bulk_transaction().extents.busy;
+            busy.iter().for_each(|&table| engine.shortfalls().note(engine.role(), table));
+        }
+    }
+
     /// The tables of its snapshot that a bulk transaction changes, and that need not be locked whole.
     fn targets_to_narrow(&mut self) -> Vec<Arc<Table>> {
         let bulk_transaction = self.bulk_transaction();
@@ -157,8 +190,9 @@ impl Work {
         let (tree, is_open) = (table.storage_id(), self.request.is_interactive);
         if is_open && !self.bulk_transaction().extents.busy.contains(&tree) {
             // Its later requests may change other rows. That costs it its snapshot only where writers would have to wait.
-            if !engine.router().is_busy(tree)
-                && !self.transaction.is_any_written_since_snapshot(&[tree].into()).await?
+            if engine.shortfalls().take(engine.role(), tree)
+                || (!engine.router().is_busy(tree)
+                    && !self.transaction.is_any_written_since_snapshot(&[tree].into()).await?)
             {
                 self.bulk_transaction().extents.widen(tree);
                 return Ok(());

@@ -94,6 +94,44 @@ fn a_few_writes_and_a_long_query_stop_no_payment() {
 }
 
 #[test]
+fn an_open_job_that_outgrows_its_lock_commits_when_it_is_sent_again() {
+    const LATER: [&str; 3] = [
+        "DELETE FROM accounts WHERE id = 20",
+        "UPDATE accounts SET n = 1 WHERE id = 19",
+        "INSERT INTO entries (amount) VALUES (0)",
+    ];
+    simulate(0..3, |world| async move {
+        let cluster = start(&world).await;
+        let (mut job, mut payer) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+        make_ledger(&mut job).await;
+        let is_done = Cell::new(false);
+        let pay = async {
+            while !is_done.get() {
+                payer.run("UPDATE accounts SET n = n + 1 WHERE id = 5; INSERT INTO entries (amount) VALUES (1)").await;
+                world.sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let later = LATER[world.seed() as usize % LATER.len()];
+        let mut attempt = async || {
+            for text in ["BEGIN", "UPDATE accounts SET n = 1 WHERE id = 20", LONG, later, "COMMIT"]
+            {
+                if let Err(code) = job.query(text).await {
+                    assert_eq!(code, "40001");
+                    job.run("ROLLBACK").await;
+                    return false;
+                }
+            }
+            true
+        };
+        let work = async {
+            assert!(attempt().await || attempt().await, "it fails every time: {later}");
+            is_done.set(true);
+        };
+        join(pay, work).await;
+    });
+}
+
+#[test]
 fn a_retry_that_locks_its_whole_table_is_caught() {
     let job = format!("UPDATE accounts SET n = 1 WHERE id = 20; {LONG}");
     catch_bug(Bug("RetriesLockWholeTables"), 0..1, |world| run_job(world, vec![job.clone()], true));

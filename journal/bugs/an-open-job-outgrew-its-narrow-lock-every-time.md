@@ -1,0 +1,14 @@
+# An open job outgrew its narrow lock every time
+
+**Who found it.** An independent test of [narrow locks](../decisions/1431-a-retry-locks-keys.md), before any release had them.
+
+**How it showed.** An interactive transaction changed a row of a busy table, summed the ledger, and then posted an entry or deleted that row. It got 40001 however often it was sent. 0.6.0 had stopped all payments, and committed it.
+
+**The cause.** The later write needs a replay, and the sum has changed by then. Nothing says at the first request what the later ones will write.
+
+**The fix.** The instance remembers the role and the table when such a transaction fails. The next open bulk transaction of that role locks that table whole, as in 0.6.0. So a client that retries gets through, and the jobs that fit their lock still stop nobody.
+Locking whole tables for all open transactions was the other option. It would have brought the stall back for all of them.
+
+**What is left.** The second attempt stops the table's writers. Another job of the same role may take its turn, and the memory is that of one instance.
+
+**Test.** `an_open_job_that_outgrows_its_lock_commits_when_it_is_sent_again`.
