@@ -43,4 +43,6 @@ A log that was absorbed in part is read again by the recovery, so an entry may b
 **The second spare stood in unready, while the work went to the first.** Both were behind after a cold start with 1.5 GB of logs, and only the second had read enough. Every page then went from the disks to the second, and on to the first: 12.4 s.
 By reading, the second, as the dead logs' heir, did not absorb them for the next hub either, and the next cut cost 7 s more. Now an unready second does not offer, the hub keeps the ready one first, and a spare learns its place with the announcement and not an interval later.
 
+**A spare at the hub's own site became the first,** since it was ready sooner than the far one. A simulation of sites caught that. Of two that are ready, the far one now goes first.
+
 **Reading pages while the logs were still being read** left the logs 100 to 150 MB/s of the link, and it is the logs that let a spare stand in.

@@ -28,6 +28,8 @@ So nobody needs to know whose heir a home is, and nothing moves without traffic.
 
 For equal sizes that is about 0.15 s more at worst, and a backlog that is gone 1.5 s sooner. On eight cores the hub took up to 100,000 pages a second, at 330 to 440 MB/s.
 
+Beside the release build of 0.6.0, a restart of everything [showed no gain](../checks/a-hub-that-is-never-cold.md).
+
 **The wrong guess** was that a page of a wave costs an eighth of a miss. It costs about 30 µs, with the machine's tunnel and fresh memory, against 65. And misses are the best order there is: each is a page that is needed now.
 With 450,000 pages or more, misses alone nearly fill the link. Then the waits were 3.5 and 9.2 s without offers, 3.7 and 6.1 with them, and 5.4 with a window of 30 ms. The logs differed too much between those runs to tell more.
 
