@@ -29,7 +29,7 @@ The machines are virtual, 1 to 2 ms apart, and their network uses their own core
 **The new program has neither link-time optimisation nor a profile, and 0.6.0 has both.** The disk servers and the bench were 0.6.0's, and the level was 6.
 **No machine lost power.** A *cut* stops the hub's process, so that it falls silent with its sockets open, and kills and starts it 3 s later. For a cut of everything, all processes are killed, and started after a second.
 Each round begins with a restart of the instances. Those keep putting off the flushes, so the changed pages grow from round to round. The books verified after every series: 49.1, 15.7, 28.4, 28.4 and 33.6 million transfers.
-Only the six rounds on three cores beside a replaced ledger were not verified.
+Only the rounds beside a replaced ledger were not verified.
 
 ## 0.6.0 and 03c7da38 in turn
 
@@ -40,13 +40,13 @@ Each letter is a fresh ledger, and D goes on from C. The cuts are 20 s apart, an
 | A | 0.6.0 | young | 1.50, 1.15, 1.25 | 13.9, 15.3, 19.7 | 3.25; 9.0 |
 | | new | 200 to 243 | 1.77, 0.85, 1.01 | 5.4, 5.1, 5.6 | 4.25; 12.75 |
 | B | new | 121 to 164 | 0.89, 0.86, 1.01 | 4.8, 4.4, 4.5 | 3.0; 9.75 |
-| | 0.6.0 | 200 to 242 | 1.18, 1.19, 1.84\* | 17.5, 19.5, never | 4.0; 12.0 |
+| | 0.6.0 | 200 to 242 | 1.18, 1.19, 1.84 | 17.5, 19.5, never | 4.0; 12.0 |
 | C | 0.6.0 | 121 to 163 | 0.82, 0.90, 1.12 | 14.6, 15.6, 19.5 | 3.5; 10.75 |
 | | new | 200 to 243 | 0.96, 1.25, 0.97 | 6.1, 6.3, 5.8 | 5.5; 13.5 |
 | D | new | 317 to 332 | 1.10, 1.16, 1.44 | 13.9, not by the next cut, 7.6 | |
 | | 0.6.0 | more | 2.64\*, 2.40\*, 3.30\* | never | |
 
-In B's last cut on 0.6.0, the spare had been ready for half a second, and the members read the logs all the same.
+In B's last cut on 0.6.0, the spare had been ready for half a second, and stood in. Its pages opened only after 0.7 s, probably since it had never read the earlier hub's log.
 
 ## Where the time goes
 
