@@ -1245,6 +1245,7 @@ One file for each bug that an independent review of 4faee0d found, or that attac
 - [What a test of the fix for vote disks found](bugs/what-a-test-of-the-vote-disk-fixes-found.md)
 - [What the whole suite found after the first fixes of 0.7.0](checks/what-the-whole-suite-found-0.7.0.md)
 - [What the first fixes of 0.7.0 cost](checks/what-the-fixes-of-0.7.0-cost.md)
+- [Speed beside 0.6.0, before the new profile](checks/speed-before-the-profile-of-0.7.0.md)
 - [What a test of the fixes for roles found](bugs/what-a-test-of-the-role-fixes-found.md)
 - [A second reading of the tests that were changed last for 0.7.0](checks/second-reading-0.7.0.md)
 - [An old control node's silence passed for proof of the logs](bugs/an-old-control-node-vouched-for-blank-votes.md)

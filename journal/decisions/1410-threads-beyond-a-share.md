@@ -104,6 +104,8 @@ A payment and its read cost 250 µs there, so by arithmetic a burst takes up to 
 
 ## What stands in the way
 
+[The last comparison](../checks/speed-before-the-profile-of-0.7.0.md) has the table from afterwards, and losses that are yet to be traced.
+
 - A slow spell of the device, or a host that withholds two cores, takes the round trip beyond 15 ms. With disks in memory on a quiet host, p99 was still 44 ms, and the worst seconds had up to twice the usual work in the disk servers and in clearing memory.
 - Cores of their own still gain a seventh. That is for the operator of a shared machine to arrange, for the reasons in 1170.
 - The largest single costs are misses of the processor's caches: prefix ends and filters are 16% of an origin's time, and finding and reading leaves 13% of the hub's.
