@@ -135,7 +135,12 @@ fn known_issue_a_rescan_hashes_more_rows_than_fit_in_memory() {
         let cluster = testing::start(&world, 1, Default::default(), open).await;
         cluster.whole().await;
         let mut client = connect(&cluster, 1).await;
-        fill(&mut client, "id", 1200).await;
+        client.run("CREATE TABLE t (id int PRIMARY KEY, r int)").await;
+        // More at once would not fit either.
+        for first in (0..1200).step_by(20) {
+            let ids = format!("generate_series({first}, {first} + 19)");
+            client.run(&format!("INSERT INTO t SELECT g, g % 900 FROM {ids} g")).await;
+        }
         let earlier = "SELECT FROM t b WHERE b.r = a.r AND b.id < a.id";
         let text = format!("SELECT count(*) FROM t a WHERE EXISTS ({earlier}) AND random() < 2");
         let (_, work) = measure(&world, &mut client, ["SELECT 1", &text]).await;
