@@ -12,3 +12,5 @@ None has had a second reader yet.
 | `known_issue_duplicates_are_found_by_a_hash` | Replaced by `growth`. | It looked for a word in `EXPLAIN`; the new one counts the work. |
 | `later_migrations.sql` | Renaming a label inside a stored composite value is compared with PostgreSQL, and no longer refused. | It works now. |
 | `batches::batches_that_draw_outside_the_serial_queue_are_caught` | The planted bug may also show as 40001. | With the new schedule each seed that was looked at ends so, as a batch gives up after too many deadlocks. The same seeds pass without the bug. |
+
+`the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them` asked that no run be left. Its `CREATE TABLE` now takes a lock, which makes the lock masters' tree, and the test flushes every tree. It now asks for exactly the runs of a backup into an empty store, and that those be fewer than before.

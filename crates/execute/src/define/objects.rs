@@ -219,12 +219,9 @@ impl Definer<'_, '_> {
         if !routine.is_procedure && routine.results().is_empty() {
             fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified");
         }
-        if self
-            .catalog()
-            .overloads(name)
-            .iter()
-            .any(|it| it.aggregate.is_some() != routine.aggregate.is_some())
-        {
+        let is_other_kind =
+            |it: &Arc<Routine>| it.aggregate.is_some() != routine.aggregate.is_some();
+        if self.catalog().overloads(name).iter().any(is_other_kind) {
             unsupported!("an aggregate and a function of one name");
         }
         require_no_former_twin(self.catalog(), &routine)?;

@@ -93,19 +93,23 @@ fn no_outage_of_reads_costs_an_earlier_backup_a_byte() {
 fn the_runs_of_a_failed_backup_go_once_the_database_has_dropped_them() {
     simulate(0..2, |world| async move {
         let (cluster, files) = (start_with_runs(&world).await, Arc::<MemoryStore>::default());
-        let has_runs_when_interrupted = async || {
+        let runs_when_interrupted = async |files: &Arc<MemoryStore>| {
             let progress = Watched::<conclave_backup::Progress>::default();
             tokio::select! {
                 biased;
                 _ = progress.wait_until(|it| it.done_pages > 0) => {}
-                _ = take_into(&cluster, &files, &progress) => panic!("it was finished"),
+                _ = take_into(&cluster, files, &progress) => panic!("it was finished"),
             }
-            files.files.lock().keys().any(|name| name.starts_with("run-"))
+            let files = files.files.lock();
+            Vec::from_iter(files.keys().filter(|name| name.starts_with("run-")).cloned())
         };
-        assert!(has_runs_when_interrupted().await);
+        let before = runs_when_interrupted(&files).await;
         ask(&mut connect(&cluster, 1).await.unwrap(), "DROP TABLE counts").await;
         world.sleep(30 * SECOND).await;
-        assert!(!has_runs_when_interrupted().await);
+        // The cluster's own trees have been flushed too.
+        let live = runs_when_interrupted(&Arc::default()).await;
+        assert!(live.len() < before.len(), "{live:?} are left of {before:?}");
+        assert_eq!(runs_when_interrupted(&files).await, live);
     });
 }
 

@@ -166,7 +166,7 @@ fn temporary_tables_make_nobody_run_again() {
         watcher.run("CREATE USER app; SELECT pg_stat_statements_reset()").await;
         let work = async |number: u16| {
             let engine = cluster.next_life(1 + number % 3).await.layers;
-            let is_administrator = number % 2 == 0;
+            let is_administrator = number.is_multiple_of(2);
             let user = if is_administrator { "conclave" } else { "app" };
             let mut client = Connection::new(engine, user, is_administrator);
             for ending in ["PRESERVE ROWS", "DELETE ROWS", "DROP"] {
@@ -315,7 +315,7 @@ fn many_changes_that_race_with_a_death_leave_a_sound_catalog() {
             let mut client = connect(&cluster, node).await;
             for _ in 0..8 {
                 let changes =
-                    [(); 2].map(|()| world.choose(CHANGES).replace('@', *world.choose(&schemas)));
+                    [(); 2].map(|()| world.choose(CHANGES).replace('@', world.choose(&schemas)));
                 for text in ["BEGIN", &changes[0], &changes[1], "COMMIT"] {
                     let state = client.query(text).await.err().unwrap_or_default();
                     assert!(!state.starts_with("XX"), "{text}: {:?}", client.inbox.tags);
