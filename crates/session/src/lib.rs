@@ -588,9 +588,7 @@ impl Session {
             Err(stop) => {
                 let error;
                 (error, is_refusal) = self.reason_of_loss(engine, &script, stop, began);
-                if error.state == conclave_value::SqlState::SERIALIZATION_FAILURE {
-                    script.work.note_shortfalls(engine);
-                }
+                script.work.note_shortfalls(engine, &error);
                 client.send(Response::Error(error.clone()));
                 (script.ending_when_lost(loss.insert(error)), Some(script.unanswered()))
             }

@@ -134,7 +134,12 @@ impl Changer<'_, '_> {
             && held.iter().all(|&it| self.suffices(base.table_lock_on(it), &read))
         {
             self.executor.locking().catch_up_with_holders_at_commit().await?;
-            self.require_new_keys(&gaps, &held).await?;
+            let outcome = self.require_new_keys(&gaps, &held).await;
+            if outcome.as_ref().is_err_and(Stop::is_conflict) {
+                // Others would insert its keys beside the next run too.
+                self.executor.work.bulk_transaction().extents.widen_all();
+            }
+            outcome?;
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");
         } else {
             if !is_unmissed {

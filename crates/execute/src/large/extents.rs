@@ -15,6 +15,7 @@ use conclave_plan::stop::{Flow, RetryCause, Stop};
 use conclave_runtime::Bug;
 use conclave_transaction::{LockedKeys, TreeId, UnnamedKeys};
 use conclave_types::Level;
+use conclave_value::{SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::Engine;
@@ -95,6 +96,11 @@ impl Extents {
         self.whole.insert(table);
     }
 
+    /// The same for each table on which it has a narrow one.
+    pub(crate) fn widen_all(&mut self) {
+        self.whole.extend(std::mem::take(&mut self.narrow).into_keys());
+    }
+
     /// The same for all that it locks in the rest of this run.
     pub(crate) fn widen_for_commit(&mut self) {
         self.run.is_ending = true;
@@ -144,9 +150,9 @@ impl Work {
         }
     }
 
-    /// For a transaction that has failed with 40001.
-    pub fn note_shortfalls(&mut self, engine: &Engine) {
-        if self.is_bulk_transaction() {
+    /// For a transaction that is lost with this error.
+    pub fn note_shortfalls(&mut self, engine: &Engine, error: &SqlError) {
+        if error.state == SqlState::SERIALIZATION_FAILURE && self.is_bulk_transaction() {
             let busy = &self.bulk_transaction().extents.busy;
             busy.iter().for_each(|&table| engine.shortfalls().note(engine.role(), table));
         }

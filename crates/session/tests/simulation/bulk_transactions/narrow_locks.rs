@@ -131,6 +131,45 @@ fn an_open_job_that_outgrows_its_lock_commits_when_it_is_sent_again() {
     });
 }
 
+/// Runs the `job` while another client keeps adding an entry, and the next of the `tags`. A third has locked the first tag.
+async fn run_beside_new_tags(world: World, job: String, holds_a_tag: bool) {
+    let cluster = start(&world).await;
+    let (mut clerk, mut other) = (connect(&cluster, 1).await, connect(&cluster, 2).await);
+    make_ledger(&mut clerk).await;
+    clerk.run("CREATE TABLE tags (id int PRIMARY KEY); INSERT INTO tags VALUES (0)").await;
+    let mut holder = connect(&cluster, 2).await;
+    holder.run(if holds_a_tag { "BEGIN; SELECT FROM tags FOR UPDATE" } else { "" }).await;
+    let is_done = Cell::new(false);
+    let add = async {
+        for id in (1..).take_while(|_| !is_done.get()) {
+            other.run("INSERT INTO entries (amount) VALUES (1)").await;
+            other.run(&format!("INSERT INTO tags VALUES ({id}) ON CONFLICT DO NOTHING")).await;
+            world.sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let work = async {
+        world.within(Duration::from_secs(30), clerk.run(&job)).await;
+        is_done.set(true);
+    };
+    join(add, work).await;
+}
+
+#[test]
+fn an_insert_whose_keys_others_keep_taking_commits() {
+    let insert = "INSERT INTO tags SELECT generate_series(1, 900) ON CONFLICT DO NOTHING";
+    simulate(0..2, |world| run_beside_new_tags(world, format!("{LONG}; {insert}"), false));
+}
+
+/// It keeps finding new rows, so it closes the table, and waits for all that hold a row there.
+#[test]
+#[should_panic(expected = "55P03")]
+fn known_issue_a_long_job_skips_the_rows_that_others_hold() {
+    let job = format!(
+        "SET lock_timeout = 1000; SELECT FROM tags FOR UPDATE SKIP LOCKED; {LONG}; UPDATE tariffs SET fee = 2"
+    );
+    simulate(0..1, |world| run_beside_new_tags(world, job.clone(), true));
+}
+
 #[test]
 fn a_retry_that_locks_its_whole_table_is_caught() {
     let job = format!("UPDATE accounts SET n = 1 WHERE id = 20; {LONG}");
