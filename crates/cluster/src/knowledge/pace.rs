@@ -54,6 +54,8 @@ pub(super) struct Delays {
     /// may itself have held up.
     quickest: VecDeque<(Instant, Duration)>,
     exchanges: u64,
+    /// The quickest exchange of all.
+    distance: Option<Duration>,
     /// Of the last [`HEAVY_LOSS_MEMORY`].
     setbacks: VecDeque<Setback>,
 }
@@ -76,7 +78,9 @@ impl Delays {
         self.losses.retain(|&ended| now - ended < LOSS_MEMORY);
         self.exchanges += 1;
         let least = self.samples.iter().map(|it| it.1).min().unwrap_or(delay);
-        let limit = RETRANSMISSION.start.min(least + RETRANSMISSION.start / 2);
+        let distance = *self.distance.insert(self.distance.map_or(delay, |it| it.min(delay)));
+        let margin = RETRANSMISSION.start / 2;
+        let limit = RETRANSMISSION.start.min(least + margin).max(distance + margin);
         if delay >= limit {
             let is_sudden = self.samples.back().is_some_and(|it| it.1 < limit);
             let (number, delay) = (self.exchanges, delay.min(HEAVY_LOSS_MEMORY / 8));
@@ -262,6 +266,22 @@ fn each_second(time: Duration, span: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn loss_of(millis: [u64; 2]) -> Loss {
+        let (mut delays, mut now) = (Delays::default(), Instant::default());
+        for delay in millis.repeat(40).into_iter().map(Duration::from_millis) {
+            now = now + delay;
+            delays.look_for_loss(now, delay);
+            delays.add(now, delay);
+        }
+        delays.loss(now)
+    }
+
+    #[test]
+    fn a_distant_link_loses_packets_only_if_it_is_far_slower_than_its_best() {
+        assert_eq!([[90, 104], [140, 150]].map(loss_of), [Loss::Slight; 2]);
+        assert_eq!([[1, 210], [140, 350]].map(loss_of), [Loss::Heavy; 2]);
+    }
 
     #[test]
     fn a_full_machine_that_is_idle_for_a_moment_has_no_room() {

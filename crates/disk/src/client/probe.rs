@@ -83,8 +83,11 @@ impl DataProbe {
         let mut connection = self.dialer.dial_and(greet).await?;
         let began = runtime.now();
         let writes = async {
+            // All at once, or a distant disk would fail for the round trips.
             for _ in 0..WRITES {
                 connection.writer.send(&()).await?;
+            }
+            for _ in 0..WRITES {
                 connection.reader.receive::<()>().await?;
             }
             Ok::<_, conclave_transport::Error>(())

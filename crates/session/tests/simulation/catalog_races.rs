@@ -314,8 +314,8 @@ fn many_changes_that_race_with_a_death_leave_a_sound_catalog() {
         let work = async |node: u16| {
             let mut client = connect(&cluster, node).await;
             for _ in 0..8 {
-                let changes =
-                    [(); 2].map(|()| world.choose(CHANGES).replace('@', world.choose(&schemas)));
+                let changes = [(); 2]
+                    .map(|()| world.choose(CHANGES).replace('@', world.choose::<&str>(&schemas)));
                 for text in ["BEGIN", &changes[0], &changes[1], "COMMIT"] {
                     let state = client.query(text).await.err().unwrap_or_default();
                     assert!(!state.starts_with("XX"), "{text}: {:?}", client.inbox.tags);

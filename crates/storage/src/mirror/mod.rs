@@ -25,3 +25,4 @@ pub use omissions::Outset;
 pub(crate) use routes::Disks;
 pub(crate) use stamps::Stamps;
 pub(crate) use tracker::Changes;
+pub(crate) use vote_slots::Content;

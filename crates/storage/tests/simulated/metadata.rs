@@ -161,6 +161,25 @@ fn vote_slots_that_were_suspended_deny_no_record() {
     assert!(failure.contains("it went to"), "{failure}");
 }
 
+#[test]
+fn no_record_is_written_that_only_one_vote_slot_could_end() {
+    simulate(0..3, |world| async move {
+        let settings = Settings { extent_size: 256 << 10, ..testing::settings() };
+        let cluster = Cluster::start(&world, five_votes(), settings).await;
+        let life = cluster.next_life(1).await;
+        life.layers.create("first", BLOCK, Options::plain()).await.unwrap();
+        let suspension = Change::SuspendVoteSlots(vec![DiskId(1), DiskId(2)]);
+        life.membership.propose(suspension).await.unwrap();
+        [3, 5].into_iter().for_each(|disk| cluster.disk(disk).kill());
+        let second = life.layers.create("second", BLOCK, Options::plain());
+        let outcome = world.runtime().timeout(PATIENCE / 4, second).await;
+        assert!(!outcome.is_ok_and(|it| it.is_ok()), "it rests on stale vote slots");
+        cluster.nodes().iter().for_each(|node| node.kill());
+        world.heal_and_demand(PATIENCE, cluster.whole()).await;
+        assert!(!cluster.group(1).await.list().await.unwrap().is_empty());
+    });
+}
+
 fn damage_every_copy(names: [&'static str; 3]) {
     simulate(0..4, |world| async move {
         let (cluster, copies) = files_named(&world, names).await;
