@@ -99,7 +99,8 @@ impl TypeDefiner<'_, '_> {
                 if level < Level::V0_7 || reads_labels(table, new));
             // Within a row's type it is out of reach, and so is a literal of that.
             let hides_it = |base: Type| !is_it(base) && has_within(base, new);
-            if has_rows_to_write && user.types().into_iter().any(hides_it) {
+            let spells_it = || user.clone().texts_mut().iter().any(|it| may_spell(it, labels[0]));
+            if user.types().into_iter().any(hides_it) && (has_rows_to_write || spells_it()) {
                 unsupported!("renaming a label that {} has within a composite value", user.title());
             }
             let mut renewed = user.retyped(new);

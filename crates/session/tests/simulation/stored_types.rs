@@ -128,3 +128,15 @@ fn the_values_of_the_system_catalogs_have_their_types() {
         }
     });
 }
+
+#[test]
+fn no_label_is_renamed_beside_a_default_row_that_spells_it() {
+    simulate(0..1, async |world| {
+        let (_cluster, mut a, _) = crate::pair(&world).await;
+        a.run("CREATE TYPE state AS ENUM ('paid', 'void'); CREATE TYPE mark AS (n int, s state)")
+            .await;
+        a.run("CREATE TABLE marks (m mark DEFAULT row(1, 'paid'))").await;
+        assert_eq!(a.refusal("ALTER TYPE state RENAME VALUE 'paid' TO 'done'").await, "0A000");
+        a.run("ALTER TYPE state RENAME VALUE 'void' TO 'undone'").await;
+    });
+}
