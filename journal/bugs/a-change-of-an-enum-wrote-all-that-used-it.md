@@ -14,4 +14,4 @@ A label inside a stored composite value can now be renamed too.
 **Tests.** `back_office::renaming_a_label_rewrites_no_table`, `weights::a_roles_columns_do_not_keep_an_enum_from_being_altered` and `stored_types::new_labels_reach_the_objects_and_rows_that_were_stored_before_them`.
 
 **What a test of the fix found.** `DEFAULT row(1, 'paid')` kept its old spelling, so after a swap of two labels new rows got the other value. A check on such a field failed the rename with 22P02.
-A rename is refused again, as in 0.6.0, if an object with the enum inside a composite spells the label (`no_label_is_renamed_beside_a_default_row_that_spells_it`).
+A routine's default parameter did the same, also in 0.6.0. A rename is refused if an object with the enum inside a composite spells the label (`no_label_is_renamed_beside_a_default_row_that_spells_it`).
