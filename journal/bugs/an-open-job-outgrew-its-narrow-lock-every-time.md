@@ -17,7 +17,7 @@ Locking whole tables for all open transactions was the other option. It would ha
 
 | how it showed | cause | what was done |
 |---|---|---|
-| A whole request with `ON CONFLICT DO NOTHING` lost every run, while others inserted some of its keys. | Each run locked only the gaps, which those inserts pass. | A run that is lost so has the next lock whole tables (`an_insert_whose_keys_others_keep_taking_commits`). |
+| A whole request with `ON CONFLICT DO NOTHING` lost every run, while others inserted some of its keys. | Each run locked only the gaps, which those inserts pass. | After two runs that are lost so, the next locks whole tables (`an_insert_whose_keys_others_keep_taking_commits`). |
 | `SKIP LOCKED` before a long query waited 5.8 s for another worker's row, and a bystander 5 s behind it. 0.6.0 took 0.2 s. | Closing a table is `EXCLUSIVE`, which waits for present holders too. | Open, with a test. Closing stays, since a wrong total was worse. It should bar only new lockers. |
 
 Its leads, which nobody has followed: at level 6 the slowest batch that draws took 6.5 to 9.3 s, against 2.6 s on 0.6.0; an interactive job that inserts children after its query got 40001 in four runs of six; and `await_access_for` looks only at the first of others' locks on a table, so a narrow one may hide a shared one.

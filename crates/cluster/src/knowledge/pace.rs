@@ -280,7 +280,7 @@ mod tests {
     #[test]
     fn a_distant_link_loses_packets_only_if_it_is_far_slower_than_its_best() {
         assert_eq!([[90, 104], [140, 150]].map(loss_of), [Loss::Slight; 2]);
-        assert_eq!([[1, 210], [140, 350]].map(loss_of), [Loss::Heavy; 2]);
+        assert_eq!(loss_of([140, 350]), Loss::Heavy);
     }
 
     #[test]

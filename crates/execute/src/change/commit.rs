@@ -136,8 +136,7 @@ impl Changer<'_, '_> {
             self.executor.locking().catch_up_with_holders_at_commit().await?;
             let outcome = self.require_new_keys(&gaps, &held).await;
             if outcome.as_ref().is_err_and(Stop::is_conflict) {
-                // Others would insert its keys beside the next run too.
-                self.executor.work.bulk_transaction().extents.widen_all();
+                self.executor.work.bulk_transaction().extents.note_taken_keys();
             }
             outcome?;
             self.executor.engine.runtime().probe("sql: a draft took its place at its snapshot");

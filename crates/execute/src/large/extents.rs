@@ -63,6 +63,7 @@ pub(crate) struct Extents {
     /// The tables that others were seen to write.
     busy: BTreeSet<TreeId>,
     misses: u32,
+    has_lost_keys: bool,
     run: Run,
 }
 
@@ -96,12 +97,14 @@ impl Extents {
         self.whole.insert(table);
     }
 
-    /// The same for each table on which it has a narrow one.
-    pub(crate) fn widen_all(&mut self) {
-        self.whole.extend(std::mem::take(&mut self.narrow).into_keys());
+    /// For a run whose new keys others have inserted meanwhile. If that happens twice, they would go on.
+    pub(crate) fn note_taken_keys(&mut self) {
+        if std::mem::replace(&mut self.has_lost_keys, true) {
+            self.whole.extend(std::mem::take(&mut self.narrow).into_keys());
+        }
     }
 
-    /// The same for all that it locks in the rest of this run.
+    /// All that it locks in the rest of this run is locked whole.
     pub(crate) fn widen_for_commit(&mut self) {
         self.run.is_ending = true;
     }

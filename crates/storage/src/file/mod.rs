@@ -23,7 +23,7 @@ pub(crate) use self::cache::MapCache;
 pub use self::records::{Flaws, Records, Verdict, room_for_record};
 pub(crate) use self::unstoppable::unstoppable;
 use crate::metadata::map::{FileId, FileMap, Kind};
-use crate::mirror::{Content, Misreads, Payload, Put, Skipped, Span, Verifier};
+use crate::mirror::{Misreads, Payload, Put, Skipped, Span, Verifier};
 use crate::node::Node;
 use crate::protocol::{ControlRequest, FileState};
 use crate::register::Register;
@@ -408,8 +408,7 @@ impl File {
             }
             Ok(())
         };
-        let content = if access.map.holds_marks() { Content::Marks } else { Content::Other };
-        self.node.disks.on_a_quorum((puts, content), write_and_list).boxed().await
+        self.node.disks.on_a_quorum((puts, access.map.holds_marks()), write_and_list).boxed().await
     }
 
     /// Lists what writing some whole blocks takes, with the place of each copy among its mirrors.

@@ -25,4 +25,3 @@ pub use omissions::Outset;
 pub(crate) use routes::Disks;
 pub(crate) use stamps::Stamps;
 pub(crate) use tracker::Changes;
-pub(crate) use vote_slots::Content;

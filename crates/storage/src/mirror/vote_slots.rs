@@ -27,23 +27,6 @@ fn is_quorum(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
         && span_of(present().map(|vote_slot| vote_slot.group)) >= GROUPS_MIN.min(vote_slots.len())
 }
 
-/// Whether enough of those `present` could tell a new control node where the metadata ends. A stale vote slot cannot.
-fn has_deniers(view: &View, is_present: impl Fn(DiskId) -> bool) -> bool {
-    let is_denier =
-        |it: &VoteSlot| is_present(it.disk) && !view.stale_vote_slots.contains(&it.disk);
-    view.stale_vote_slots.is_empty()
-        || span_of(view.vote_slots().into_iter().filter(is_denier).map(|it| it.group))
-            >= GROUPS_MIN.min(view.groups_with_marks())
-}
-
-/// What a write to the vote slots holds. Marks and metadata pass those that are suspended.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Content {
-    Marks,
-    Metadata,
-    Other,
-}
-
 impl Disks {
     /// The cluster leaves a single group online only where that is to be believed (cluster invariant 4). Only the opening of a
     /// minority leaves a single one that is not stale.
@@ -73,21 +56,17 @@ impl Disks {
     /// A disk that is catching up counts. It keeps what it takes, and it cannot come online without such writes.
     pub async fn on_a_quorum<F>(
         &self,
-        (puts, content): (&[Put], Content),
+        (puts, may_pass): (&[Put], bool),
         write: impl Fn(Vec<Put>) -> F,
     ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Error>>,
     {
-        let suffice = |view: &View, is_present: &dyn Fn(DiskId) -> bool| {
-            is_quorum(view, is_present)
-                && (content != Content::Metadata || has_deniers(view, is_present))
-        };
         loop {
-            let (puts, passed) = self.past_suspended(puts, content != Content::Other).await?;
+            let (puts, passed) = self.past_suspended(puts, may_pass).await?;
             let before = self.view()?;
             let takes_it = |disk| before.disks[&disk].in_group() && !passed.contains(&disk);
-            if !suffice(&before, &takes_it) {
+            if !is_quorum(&before, takes_it) {
                 self.runtime.probe("storage: a write waited for a quorum of the vote disks");
                 let away = before.disks_away().filter(|disk| before.disks[disk].vote);
                 let _waiting = self.membership.note_wait(Need::SoundData, away);
@@ -101,7 +80,7 @@ impl Disks {
                 let since = before.disks[&disk].since;
                 takes_it(disk) && after.disks.get(&disk).is_some_and(|now| now.since == since)
             };
-            if suffice(&before, &has_stayed) {
+            if is_quorum(&before, has_stayed) {
                 return Ok(());
             }
         }

@@ -160,14 +160,22 @@ fn an_insert_whose_keys_others_keep_taking_commits() {
     simulate(0..2, |world| run_beside_new_tags(world, format!("{LONG}; {insert}"), false));
 }
 
-/// It keeps finding new rows, so it closes the table, and waits for all that hold a row there.
+fn lock_new_tags(holds_a_tag: bool) {
+    let job =
+        format!("SELECT FROM tags FOR UPDATE SKIP LOCKED; {LONG}; UPDATE tariffs SET fee = 2");
+    simulate(0..1, |world| run_beside_new_tags(world, job.clone(), holds_a_tag));
+}
+
 #[test]
-#[should_panic(expected = "55P03")]
+fn a_long_job_that_keeps_finding_new_rows_to_lock_commits() {
+    lock_new_tags(false);
+}
+
+/// It closes the table, and so waits for all that hold a row there.
+#[test]
+#[should_panic(expected = "did not happen within 30s")]
 fn known_issue_a_long_job_skips_the_rows_that_others_hold() {
-    let job = format!(
-        "SET lock_timeout = 1000; SELECT FROM tags FOR UPDATE SKIP LOCKED; {LONG}; UPDATE tariffs SET fee = 2"
-    );
-    simulate(0..1, |world| run_beside_new_tags(world, job.clone(), true));
+    lock_new_tags(true);
 }
 
 #[test]

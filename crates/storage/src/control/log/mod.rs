@@ -23,7 +23,7 @@ use crate::metadata::catalog::{Catalog, Contents, Record};
 use crate::metadata::frame::{self, CheckpointId};
 use crate::metadata::layout::Halves;
 use crate::metadata::map::Sequence;
-use crate::mirror::{Content, Payload};
+use crate::mirror::Payload;
 use crate::node::Node;
 
 /// How far beyond a frame fillers are written, when it needs some.
@@ -171,7 +171,7 @@ impl Log {
             }
             let write =
                 |puts: Vec<_>| async move { disks.write_metadata(&puts, Priority::Redo).await };
-            disks.on_a_quorum((&puts, Content::Metadata), write).await?;
+            disks.on_a_quorum((&puts, true), write).await?;
         }
         Ok(())
     }
