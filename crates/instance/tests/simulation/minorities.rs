@@ -303,7 +303,7 @@ fn no_mark_counts_on_a_disk_whose_header_was_wiped() {
 #[test]
 #[should_panic(expected = "a mark that was given up counts")]
 fn known_issue_marks_that_an_earlier_release_has_taken_back_count_no_more() {
-    simulate(0..1, |world| async move {
+    simulate(0..4, |world| async move {
         let release_0_6 = Bug("BlankDiskKeepsItsVoteFiles");
         world.plant(release_0_6);
         let cluster = take_back_disks_that_only_look_blank(world.clone(), false).await;

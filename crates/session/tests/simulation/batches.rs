@@ -103,7 +103,7 @@ fn batches_that_draw_do_not_keep_deadlocking() {
 #[test]
 fn batches_that_draw_outside_the_serial_queue_are_caught() {
     let bug = Bug("DrawingBatchesLeaveTheirQueue");
-    catch_bug_by(bug, &["lost in deadlocks", "57P03", "40001"], 0..4, |world| {
+    catch_bug_by(bug, &["lost in deadlocks", "57P03", "40001"], 0..48, |world| {
         batches_draw(world, false)
     });
 }

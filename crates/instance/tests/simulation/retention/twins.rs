@@ -148,7 +148,7 @@ fn a_horizon_is_as_good_as_a_delete() {
 
 #[test]
 fn a_horizon_is_as_good_as_a_delete_on_the_homes_of_ranges() {
-    simulate(0..6, |world| {
+    simulate(0..10, |world| {
         twins_are_struck_in(world.clone(), Shape::draw(&world).with_ranges(&world))
     })
     .assert_reached(&[KEY_WAS_RETIRED, crate::tenants::SIDE_BY_SIDE]);
