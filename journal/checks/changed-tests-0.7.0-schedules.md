@@ -10,6 +10,9 @@ The changes for speed gave the simulations' seeds other histories. No limit was 
 | `a_horizon_is_as_good_as_a_delete_on_the_homes_of_ranges` | No seed reached one of its probes. | It has ten seeds, not six. |
 | `batches_that_draw_outside_the_serial_queue_are_caught` | Its planted bug survived four seeds. | It may take 48. |
 
+A second reader found three of these less strict. The two tests of crawling pairs have other seeds in place of those that fail, and their known issue has become wider: with two votes it covered slow devices, and now slow links too. They must get their seeds back with the fix.
+And `batches_that_draw_do_not_keep_deadlocking` still has only the four seeds that the planted bug survives. It should get the seed that catches it.
+
 The new test of pipelines in `tenants` takes the quickest of three rounds. Its second reader found that less strict than its first form, which judged one round: it should keep ranges from moving, and judge each.
 
 ## Failures in histories that later commits no longer draw

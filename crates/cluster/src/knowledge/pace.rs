@@ -270,7 +270,7 @@ mod tests {
     fn loss_of(millis: [u64; 2]) -> Loss {
         let (mut delays, mut now) = (Delays::default(), Instant::default());
         for delay in millis.repeat(40).into_iter().map(Duration::from_millis) {
-            now = now + delay;
+            now += delay;
             delays.look_for_loss(now, delay);
             delays.add(now, delay);
         }
